@@ -81,6 +81,8 @@ def test_orders_are_listed_in_each_form_and_filtered(history, run):
         ("orders --json --follow --node z", "has no node 'z'"),
         ("orders --follow", "need --csv or --json"),
         ("orders --json --after 12x", "'12x' is no cursor"),
+        ("orders --json --after \udcff", "is no cursor"),
+        ("orders --link a:\udcff", "never had a link"),
         ("orders --limit 99999", "at most 20,000 rows"),
         ("levels --last day --since 2027-01", "either --last or --since"),
         ("levels --app a'b", "cannot be the name"),

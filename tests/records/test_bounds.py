@@ -7,6 +7,7 @@ import pytest
 
 from entlink.records.database import StoreError
 from entlink.wire import queries
+from tests.support.open_bugs import fails_if
 from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
 
 DAY_MS = 24 * HOUR_MS
@@ -78,6 +79,7 @@ def test_a_full_store_prunes_its_oldest_finished_rows_and_says_so(open_host, new
     hours = sorted({row.hour - HOUR for row in host.rows()})
     assert hours == [0, *range(hours[1], 20)]
     assert host.ask(queries.GetState()).pruned_early == HOUR + hours[1] - 1 > HOUR
+    assert host.ask(queries.GetState()).pruned_until == HOUR + hours[1]
     assert "pruning rows" in caplog.text
     assert [(r.fulfilled, r.running, r.state) for r in host.usage()] == [(8000, 1, "complete")]
 
@@ -89,6 +91,17 @@ def test_time_that_was_pruned_before_a_span_covered_it_stays_a_gap(open_host, ne
     host.send(order(5))
     host.vouch()
     assert [row.state for row in host.usage("hour")] == ["incomplete", "complete"]
+
+
+@fails_if("is_pruned", "the sums of a pruned hour take no later news")
+def test_a_verdict_that_returns_with_old_disks_is_billed(open_host, is_pruned):
+    host = open_host(max_bytes=1 if is_pruned else None, now_s=START_MS // 1000 + 5400)
+    host.send(order(1), open=[order(2, "running", terms=MEASURED)])
+    host.vouch()
+    host.keep_house()
+    host.send(order(2, terms=MEASURED))
+    assert host.rows()[-1].billed
+    assert [(row.fulfilled, row.state) for row in host.usage()] == [(2, "complete")]
 
 
 def test_a_store_leaves_the_nodes_their_part_of_the_disk(open_host, tmp_path, monkeypatch):

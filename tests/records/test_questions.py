@@ -5,9 +5,11 @@ from base64 import urlsafe_b64decode
 import pytest
 
 from entlink.model.orders import Cause, Quote, Reason
+from entlink.records.selecting import bookmark
 from entlink.wire import queries
 from entlink.wire.queries import Party, Selection
-from entlink.wire.recording import RefusalTotal, RefusedOrder, Totals
+from entlink.wire.recording import OldUsage, RefusalTotal, RefusedOrder, Totals
+from entlink.wire.usage import Figures
 from tests.support.recording import HOUR, STANDING, START_MS, STORED, order
 
 
@@ -123,7 +125,22 @@ def test_refusals_keep_the_newest_of_each_kind(host):
     assert [each.link for each in host.ask(queries.GetUsage()).links] == ["a:b"]
 
 
-@pytest.mark.parametrize("cursor", ["nonsense", "1-2-3-4", "é", "kQE=", "9" * 99 + "-1"])
+def test_what_an_earlier_release_counted_is_a_gap_in_levels_and_in_own_usage(host):
+    host.now_s += 3600
+    old = OldUsage("a:b", [((HOUR, "a/alice", "bob", 0), (1, Figures(10, pairs=40)))])
+    host.send(order(3000), order(3601), notes=[old])
+    host.vouch()
+    own = host.usage("hour", party=Party("a", "alice", (0, 0)))
+    levels = host.ask(queries.GetLevels(per="hour")).levels
+    for rows in own, levels:
+        assert [(row.fulfilled, row.state) for row in rows] == [(1, "incomplete"), (1, "complete")]
+    assert [(row.fulfilled, row.state) for row in host.usage()] == [(12, "complete")]
+    assert host.ask(queries.GetState()).migrated_until == HOUR + 1
+
+
+@pytest.mark.parametrize(
+    "cursor", ["nonsense", "1-2-3-4", "é", "kQE=", "9" * 99 + "-1", bookmark(HOUR, "a:b", 0, "\0")]
+)
 def test_a_bad_cursor_is_named(busy, cursor):
     for kind in [
         "GetUsage",

@@ -19,6 +19,7 @@ from entlink.runtime.setup import create_network
 from tests.runtime.test_setup import accepts
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import command
+from tests.support.open_bugs import fails_if
 
 HOST = "127.0.0.1"
 
@@ -211,6 +212,15 @@ def test_an_application_of_an_earlier_release_keeps_its_orders(layout, generatio
     remove(layout)
     changes.add_application(layout, "alice")
     assert start(export(layout)).first_id > 2**31
+
+
+@fails_if("has_moved", "only the node's former host knows of the removal")
+def test_a_removal_that_one_host_of_0_5_0_marked_holds_wherever_the_node_runs(layout, has_moved):
+    as_0_5_0_left_it(layout, {"generation": 5})
+    host = export(layout)
+    (host.directory / "removals/b").mkdir(parents=True)
+    (host.directory / "removals/b/alice.4").touch()
+    assert start(export(layout, "new host") if has_moved else host).first_id == 4
 
 
 def test_a_new_network_ignores_the_generations_of_a_former_one(layout):

@@ -15,11 +15,11 @@ from typing import get_args
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.cli.selecting import add_filters, add_forms, doubts_about, selection_of
+from entlink.cli.selecting import add_filters, add_forms, doubts_about, doubts_before, selection_of
 from entlink.monitor import levels
 from entlink.monitor.overview import VERSION
 from entlink.monitor.records import narrowed, pages, store_of
-from entlink.wire.queries import FIRST_HOUR, GetLevels, LevelsAnswer, Per
+from entlink.wire.queries import FIRST_HOUR, GetLevels, GetState, LevelsAnswer, Per, StoreState
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,6 +40,7 @@ def run(args: argparse.Namespace) -> int:
     of, by = narrowed(selection_of(args)), args.by or ["app"]
     with store_of(layout := layout_of(args), args.timeout, of.links) as store:
         doubts = doubts_about(of, layout, store)
+        doubts += doubts_before(store.ask(GetState(), StoreState).migrated_until, of)
         question = GetLevels(of, args.per, "link" in by, "app" in by)
         found = [level for page in pages(store, question, LevelsAnswer) for level in page.levels]
     if args.csv:

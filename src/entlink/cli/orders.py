@@ -19,15 +19,20 @@ from entlink.cli import numbers
 from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.cli.selecting import add_filters, add_forms, check_names, doubts_about, selection_of
+from entlink.cli.selecting import (
+    add_filters,
+    add_forms,
+    check_names,
+    doubts_about,
+    doubts_before,
+    selection_of,
+)
 from entlink.monitor import order_forms
-from entlink.monitor.forms import moment
 from entlink.monitor.records import narrowed, pages, store_of
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore
 from entlink.wire import queries
 from entlink.wire.queries import OrdersAnswer, Selection
-from entlink.wire.usage import HOUR_S, HOURS_A_DAY
 
 IN_A_TABLE = 50
 _PAGE = 5000
@@ -60,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
 
 def _list(args: argparse.Namespace, of: Selection) -> int:
     is_table = not (args.csv or args.json)
-    limit = args.limit or (IN_A_TABLE if is_table else None)
+    limit = min(args.limit or 0, sys.maxsize) or (IN_A_TABLE if is_table else None)
     if is_table and limit and limit > queries.MAX_PAGE:
         raise CommandError(f"a table has at most {queries.MAX_PAGE:,} rows: add --csv or --json")
     question = queries.ListOrders(of, (*args.outcome,), bool(limit), "", min(limit or _PAGE, _PAGE))
@@ -81,14 +86,12 @@ def _list(args: argparse.Namespace, of: Selection) -> int:
 def _pruning(store: BlockingStoreClient, of: Selection) -> list[str]:
     """Without `--since`, the question is only about the rows that are left."""
     state = store.ask(queries.GetState(), queries.StoreState)
-    first, sums_since = state.rows_since or 0, state.sums_since or 0
-    has_pruned = state.pruned_early or sums_since + HOURS_A_DAY <= first
-    doubt = f"The store has only sums, and no rows, from before {moment(first * HOUR_S)}."
-    return [doubt] if has_pruned and queries.FIRST_HOUR < of.since < first else []
+    first = max(state.pruned_until, state.migrated_until)
+    return doubts_before(first, of) if of.since > queries.FIRST_HOUR else []
 
 
 def _feed(args: argparse.Namespace, of: Selection) -> int:
-    after = "" if args.after in (None, "start") else args.after
+    after = "" if args.after in (None, "start") else ascii(args.after)[1:-1]
     question = queries.FollowOrders(of, (*args.outcome,), after, _PAGE)
     writer, is_cut_off = order_forms.Writer(is_csv=args.csv, is_feed=True), False
     layout = layout_of(args)

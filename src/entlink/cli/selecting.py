@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 from entlink.cli.errors import CommandError
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
+from entlink.monitor.forms import moment
 from entlink.monitor.usage_report import some
 from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
@@ -52,6 +53,8 @@ def selection_of(args: argparse.Namespace) -> Selection:
     for name in (*(part for app in args.app for part in app.split("/", 1)), *args.receiver):
         if not re.match(NAME_PATTERN, name):
             raise CommandError(f"{name!r} cannot be the name of a node or an application")
+    for link in (link for link in args.link if not link.isascii()):
+        raise CommandError(f"the network has never had a link {link!r}")
     links = tuple(link_name(*ends_of(link)) if ":" in link else link for link in args.link)
     return Selection(*period_of(args), links, (*args.node,), (*args.app,), (*args.receiver,))
 
@@ -77,6 +80,12 @@ def doubts_about(of: Selection, layout: Layout, store: BlockingStoreClient) -> l
     lacking = sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))
     doubt = f"The store may lack orders of {some(lacking)}. `entlink usage` says when, and why."
     return [doubt] if lacking else []
+
+
+def doubts_before(hour: int, of: Selection) -> list[str]:
+    if hour <= of.since:
+        return []
+    return [f"The store may have only the usage of orders from before {moment(hour * HOUR_S)}."]
 
 
 def _hour(text: str) -> int:

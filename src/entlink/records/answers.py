@@ -2,11 +2,11 @@
 
 from entlink.records import feed, listing, reading
 from entlink.records.database import StoreError
-from entlink.records.rows import NO_HOUR
 from entlink.records.store import Store
+from entlink.records.sums import noted_until
+from entlink.records.tables import FROZEN, SHEET
 from entlink.wire import queries
 from entlink.wire.queries import Answer, Failure, Question, StoreState
-from entlink.wire.usage import HOURS_A_DAY
 
 SILENT_AFTER_S = 150
 """An idle end states a span once a minute."""
@@ -35,26 +35,25 @@ def answer(
                 case queries.GetChanges():
                     return feed.changes(store, question)
                 case queries.GetState():
-                    return _state(store)
+                    return _state(store, now_s)
     except feed.BadQuestion as error:
         return Failure(str(error), is_bad_question=True)
     except StoreError as error:
         return Failure(str(error), is_damage=error.is_damage)
 
 
-def _state(store: Store) -> StoreState:
+def _state(store: Store, now_s: int) -> StoreState:
     db, counts = store.db, store.counts()
     used, room = db.space(counts["orders"])
     live = {link: k for link, k in store.known().items() if k.covered and not k.latest.is_removed}
-    hours = (day * HOURS_A_DAY for day in store.days())
     return StoreState(
         db.place,
         used,
         min(room, store.max_bytes),
         counts["changes"],
         {link: known.through_ms // 1000 for link, known in live.items()},
-        db.one("SELECT hour FROM orders WHERE hour > ? ORDER BY hour LIMIT 1", NO_HOUR),
-        next((hour for hour in hours if hour > NO_HOUR), None),
+        noted_until(db, FROZEN, now_s),
+        noted_until(db, SHEET, now_s),
         counts["pruned_early"] or None,
         counts["two_outcomes"],
     )

@@ -8,13 +8,17 @@ from functools import lru_cache
 from itertools import accumulate, groupby
 from typing import Any, Literal, get_args
 
+from msgspec.structs import replace
+
 from entlink.model.orders import Cause, Reason
+from entlink.model.time import NEVER
 from entlink.records import listing, sums
 from entlink.records.coverage import HOUR_MS, Known, certainty
 from entlink.records.rows import NO_HOUR
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
 from entlink.records.sums import LONGEST_WAIT, Sums
+from entlink.records.tables import SHEET
 from entlink.wire import queries
 from entlink.wire.client_messages import WAIT_BUCKETS
 from entlink.wire.queries import END_HOUR, FIRST_HOUR, Certainty, Coverage, Per, Selection
@@ -30,6 +34,7 @@ class Reading:
         self._known = store.known()
         self._links = links_in(of, {*self._known, *of.links})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
+        self._migrated_ms = sums.noted_until(store.db, SHEET, now_s) * HOUR_MS
 
     def usage(self, question: queries.GetUsage) -> queries.UsageAnswer:
         answer, of = queries.UsageAnswer([], []), self._of
@@ -38,7 +43,7 @@ class Reading:
         for link in (
             link for link in self._links if link >= last_link and listing.shown_link(link)
         ):
-            coverage = self._coverage(link)
+            coverage = self._coverage(link, needs_rows=bool(of.party))
             if link != last_link:
                 coverage.misdated_days = self._misdated(coverage, days)
                 answer.links.append(coverage)
@@ -78,7 +83,8 @@ class Reading:
                         sums.add_counts(counts[period, shown, node, app], more)
         after = place_of(question.after, tuple[tuple[str, int, int], str, str, str])
         keys = sorted(key for key in counts if not after or key > after)
-        coverages = [self._coverage(link) for link in self._links if listing.shown_link(link)]
+        links = filter(listing.shown_link, self._links)
+        coverages = [self._coverage(link, needs_rows=True) for link in links]
         doubtful = [each for each in coverages if each.state != "complete"]
         answer = queries.LevelsAnswer([])
         for key in keys[: question.limit]:
@@ -122,8 +128,11 @@ class Reading:
                 break
         return answer
 
-    def _coverage(self, link: str) -> Coverage:
+    def _coverage(self, link: str, *, needs_rows: bool) -> Coverage:
+        """An earlier release's usage has no service levels, and cannot tell namesakes apart."""
         known = self._known.get(link) or Known()
+        if needs_rows:
+            known = replace(known, incomplete=(*known.incomplete, (-NEVER, self._migrated_ms)))
         return known.coverage(link, self._of, self._now_s, self._heard_since_s)
 
     def _misdated(self, coverage: Coverage, days: list[int]) -> list[int]:

@@ -2,6 +2,7 @@
 
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 from msgspec import DecodeError, msgpack
@@ -57,7 +58,8 @@ def bookmark(*place: object) -> str:
 
 
 def place_of(cursor: str, kind: Any) -> Any:
-    try:
-        return msgpack.decode(urlsafe_b64decode(cursor), type=kind) if cursor else None
-    except (ValueError, DecodeError):
-        raise BadQuestion(f"{cursor!r} is no cursor of this question") from None
+    with suppress(ValueError, DecodeError):
+        place = msgpack.decode(urlsafe_b64decode(cursor), type=kind) if cursor else None
+        if not any("\0" in part for part in place or () if isinstance(part, str)):
+            return place  # PostgreSQL takes no NUL in a text.
+    raise BadQuestion(f"{cursor!r} is no cursor of this question")

@@ -297,9 +297,10 @@ class StoreState(_Message):
     """It grows with each change of a row."""
     through_s: dict[str, int]
     """`Coverage.through_s` of each link that has not been closed for good."""
-    rows_since: int | None
-    """The first hour that has rows."""
-    sums_since: int | None
+    pruned_until: int
+    """Before this hour, the store or its twin has pruned rows."""
+    migrated_until: int
+    """Before this hour, an earlier release has counted orders that need have no row."""
     pruned_early: int | None
     """The last hour whose rows made room before their 35 days were over."""
     two_outcomes: int
