@@ -63,7 +63,10 @@ A day now goes only when both agree: enough later days exist, and the store has 
 We first relied on SQLite's `quick_check`. That sees broken structures, but not a flipped bit in a value, which would change a bill and then be joined into the twin.
 Each row now has a CRC, and so have the tables' definitions, as flipping bits showed that a renamed column passes every check of SQLite's.
 Of 60,000 single flips in a small store, each was then found or changed no answer, and none put a wrong row into the twin.
-Sums are computed in SQL, which reads no checksum. So damage to an hour's rows can show in that store's answers until its next daily check. Rows are checked before their sums are frozen.
+Sums are computed in SQL, which cannot compute that checksum. At first we accepted that until the daily check. But of 1,500 flipped bits in a file of 60 rows with no stored sum, 230 gave a wrong bill, and 8 an exception.
+Reading the rows in Python would about treble the cost of a running hour. So each row also has a *seal*: a CRC of the columns that it is grouped by, plus the columns that are added up. SQL adds the seals with the figures,
+and Python checks one CRC for each group. A damaged key ends a scan early and shows in no seal, so the row before the scan and the row that ended it are read with their checksums.
+Of 1,500 flips, one then gave a wrong bill, with orders missing. Summing 100,000 rows took 0.23 s in place of 0.18 s, in one run each.
 
 ## Speed
 
