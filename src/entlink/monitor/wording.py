@@ -50,7 +50,7 @@ def _fate(story: Explanation) -> Iterable[str]:
     status = story.status
     because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
     if isinstance(row := story.recorded, OrderRow):
-        yield from _fate_of_row(story, row, because)
+        yield from _fate_of_row(row, because)
     elif status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
         yield from _fate_of_standing(story, status, status.terms, because)
     elif story.outcome == "unknown" and any(map(_cannot_say, story.ends)):
@@ -74,7 +74,7 @@ def _fate(story: Explanation) -> Iterable[str]:
             yield f"The link has made {made}, with {_left(status)} to go."
 
 
-def _fate_of_row(story: Explanation, row: OrderRow, because: str) -> Iterable[str]:
+def _fate_of_row(row: OrderRow, because: str) -> Iterable[str]:
     if row.outcome in ("failed", "failed_or_refused", "refused"):
         fate = {"failed": "failed", "refused": "was refused"}.get(
             row.outcome, "failed or was refused"

@@ -195,10 +195,10 @@ class Midpoint:
         self._store.close()
 
     def bequeath(self) -> Legacy:
-        return self._station.bequeath(self._now)
+        return self._station.bequeath()
 
     def inherit(self, legacy: Legacy) -> None:
-        self._station.inherit(legacy, self._now)
+        self._station.inherit(legacy)
 
     def _catch_up(self, now: int) -> int:
         """Let the timers run. The link's time never goes back, so this returns it."""

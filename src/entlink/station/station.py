@@ -209,13 +209,13 @@ class Station:
                 at = channel.wake_at
         return at
 
-    def bequeath(self, now: int) -> Legacy:
+    def bequeath(self) -> Legacy:
         """Call once this run has ended."""
         for stamp, grant in self._open.items():
             self._finished.put(stamp, grant.bound)
         return Legacy(self._runs[-_REMEMBERED_RUNS:], self._finished)
 
-    def inherit(self, legacy: Legacy, now: int) -> None:
+    def inherit(self, legacy: Legacy) -> None:
         """Call before this run has had any input."""
         self._runs, self._finished = [*legacy.runs, self._run], legacy.finished
 

@@ -120,10 +120,10 @@ class DrivenStation(_Driven):
         self._connect(self._station.channels)
 
     def bequeath(self) -> Legacy:
-        return self._station.bequeath(self._now)
+        return self._station.bequeath()
 
     def inherit(self, legacy: Legacy) -> None:
-        self._station.inherit(legacy, self._now)
+        self._station.inherit(legacy)
 
     def reconfigure(self, config: StationConfig) -> None:
         for end, channel in enumerate(self._station.channels):
