@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from entlink.cli.errors import CommandError
-from entlink.cli.reload import POLL_S, announce
+from entlink.cli.reload import MAX_NAMED, POLL_S, announce
 from entlink.monitor.hosts import views
 from entlink.monitor.probe import NodeProbe, ask
 from entlink.runtime.config import publishing
@@ -15,13 +15,12 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.vault import readable_keyrings
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, first_of
 
 HEARD_WITHIN_S = 1.0
 """A host that follows etcd takes a version on sooner."""
 ANSWER_WITHIN_S = 5.0
 _AT_ONCE = 128
-_MAX_NAMED = 8
 
 Digests = Mapping[str, Sequence[bytes]]
 """Of tokens, by node."""
@@ -101,5 +100,4 @@ def _warning(hosts: set[str]) -> str:
 
 
 def _some(hosts: set[str]) -> str:
-    more = len(hosts) - _MAX_NAMED
-    return ", ".join(sorted(hosts)[:_MAX_NAMED]) + (f" and {more} more hosts" if more > 0 else "")
+    return first_of(sorted(hosts), MAX_NAMED, " hosts")

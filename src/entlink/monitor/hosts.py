@@ -15,7 +15,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.moves import Move
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, first_of
 from entlink.runtime.takeover import rules
 
 HostState = Literal["up", "stopped", "lost", "unseen"]
@@ -125,8 +125,7 @@ def views(network: Network, notices: Notices) -> list[HostView]:
 
 
 def _words_for(wish: Move) -> str:
-    first, *others = wish.parts
-    parts = f"{first} and {len(others):,} more" if others else first
+    parts = first_of([*wish.parts], 1)
     if wish.is_over:
         return f"it gave up moving {parts}: {wish.why}"
     return f"an operator has asked it to move {parts}"

@@ -16,6 +16,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.recorders import FIRST_TWINS
 from entlink.runtime.config.vault import readable_keyrings
+from entlink.runtime.errors import first_of
 from entlink.runtime.recorder.asking import NoStore, RecorderLine, call_all
 from entlink.runtime.recorder.lines import Health
 from entlink.wire.queries import GetState, StoreState
@@ -102,8 +103,7 @@ def _troubles(
     # The median is proof against a few links' wrong clocks.
     lags_s = [now_s - through_s for link, through_s in store.through_s.items() if link in serving]
     if absent := sorted(health.absent.keys() & serving):
-        more = f" and {len(absent) - 1:,} more" if absent[1:] else ""
-        yield "behind", f"it gets nothing from {absent[0]}{more}: {health.absent[absent[0]]}"
+        yield "behind", f"it gets nothing from {first_of(absent, 1)}: {health.absent[absent[0]]}"
     elif lags_s and (lag_s := statistics.median(lags_s)) > BEHIND_S:
         yield "behind", f"it lacks the orders of the last {lag_s / 60:,.0f} min"
     cut_s = ((store.pruned_early or 0) + 1) * HOUR_S

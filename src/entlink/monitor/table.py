@@ -22,6 +22,7 @@ from entlink.monitor.overview import (
 from entlink.monitor.recorders import RecorderView
 from entlink.monitor.setbacks import Group
 from entlink.monitor.wording import percent
+from entlink.runtime.errors import first_of
 
 MAX_ROWS = 20
 """Of each table, unless all are asked for."""
@@ -112,10 +113,8 @@ def exposure(links: Sequence[str], *, everything: bool = False) -> str:
 
 
 def _some(links: Sequence[str], everything: bool) -> str:
-    named = links if everything else links[:MAX_ROWS]
-    rest = len(links) - len(named)
-    more = f" and {rest:,} more, which `entlink status --all` lists" if rest else ""
-    return ", ".join(named) + more
+    most = len(links) if everything else MAX_ROWS
+    return first_of(links, most, ", which `entlink status --all` lists")
 
 
 def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -> str:

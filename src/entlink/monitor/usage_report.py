@@ -12,7 +12,7 @@ import msgspec
 from entlink.model.names import ends_of
 from entlink.monitor.columns import columns
 from entlink.monitor.forms import as_text, cell, moment
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, first_of
 from entlink.wire.queries import Certainty, Coverage, GetUsage, Period, UsageAnswer, UsageRow
 from entlink.wire.usage import DAY_S, HOUR_S
 
@@ -170,5 +170,4 @@ def _when(times_s: list[int]) -> str:
 
 
 def some(names: list[str]) -> str:
-    more = len(names) - _MAX_NAMED
-    return ", ".join(names[:_MAX_NAMED]) + (f" and {more:,} more (see --json)" if more > 0 else "")
+    return first_of(names, _MAX_NAMED, " (see --json)")

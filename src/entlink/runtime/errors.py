@@ -1,5 +1,7 @@
 """What can go wrong in setting up and running a network."""
 
+from collections.abc import Sequence
+
 MAX_PROBLEMS_LISTED = 50
 
 
@@ -25,3 +27,9 @@ def listed(problems: list[str]) -> str:
         return problems[0]
     some = f"; the first {MAX_PROBLEMS_LISTED}" if len(problems) > MAX_PROBLEMS_LISTED else ""
     return "\n  ".join([f"{len(problems):,} problems{some}:", *problems[:MAX_PROBLEMS_LISTED]])
+
+
+def first_of(names: Sequence[str], most: int, ending: str = "") -> str:
+    """Names so many, and counts the rest. The `ending` follows that count."""
+    more = f" and {len(names) - most:,} more{ending}" if len(names) > most else ""
+    return ", ".join(names[:most]) + more

@@ -18,7 +18,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_node
-from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
+from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed, first_of
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import (
@@ -143,7 +143,8 @@ class Supervisor:
         if waiting:
             links = {link for status in waiting.values() if status for link in status.unready_links}
             silent = [part for part, status in waiting.items() if not status]
-            raise NotReady(f"not ready after {timeout_s:g} s: {_some([*silent, *sorted(links)])}")
+            late = first_of([*silent, *sorted(links)], MAX_NAMED)
+            raise NotReady(f"not ready after {timeout_s:g} s: {late}")
         return time.monotonic() - started_s
 
     def set_faults(self, faults: Iterable[Fault], start_ns: int) -> None:
@@ -242,7 +243,7 @@ class Supervisor:
 
     def _confirm(self) -> None:
         if silent := self._poll(lambda _: True, CONFIRM_TIMEOUT_S):
-            raise NetworkError(f"no answer from {_some(list(silent))}")
+            raise NetworkError(f"no answer from {first_of([*silent], MAX_NAMED)}")
 
     def _poll(
         self, done: Callable[[PartStatus], bool], timeout_s: float
@@ -294,8 +295,3 @@ def _free_to_write_in_background() -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-
-
-def _some(names: list[str]) -> str:
-    more = f" and {len(names) - MAX_NAMED} more" if len(names) > MAX_NAMED else ""
-    return ", ".join(names[:MAX_NAMED]) + more
