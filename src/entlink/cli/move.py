@@ -21,7 +21,7 @@ from itertools import permutations
 from msgspec.structs import replace
 
 from entlink import Client, EntlinkError, InvalidRequest
-from entlink.cli import copies, numbers, steering, wishes
+from entlink.cli import copies, steering, wishes
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
@@ -65,13 +65,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="move even if links then wait for `entlink vouch`, records are left behind, or "
         "outcomes of ended orders are still unsaved after the timeout",
     )
-    parser.add_argument(
-        "--timeout",
-        type=numbers.not_negative,
-        default=60,
-        metavar="SECONDS",
-        help="for each wait (default: 60)",
-    )
+    steering.add_timeout(parser)
 
 
 def run(args: argparse.Namespace) -> int:

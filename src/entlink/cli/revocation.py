@@ -3,12 +3,12 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 
 from entlink.cli.errors import CommandError
 from entlink.cli.reload import MAX_NAMED, POLL_S, announce
 from entlink.monitor.hosts import views
-from entlink.monitor.probe import NodeProbe, ask
+from entlink.monitor.probe import NoAnswer, NodeProbe, ask_each
 from entlink.runtime.config import publishing
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
@@ -77,22 +77,15 @@ def _hosts_behind(layout: Layout, network: Network, patience_s: float) -> set[st
 
 def _tell(layout: Layout, network: Network, digests: Digests, hosts: Iterable[str]) -> set[str]:
     """Returns those of the `hosts` on which a node has not confirmed it."""
+    hosts, places = set(hosts), asyncio.Semaphore(_AT_ONCE)
 
-    async def tell(node: str, places: asyncio.Semaphore) -> bool:
-        async def question(probe: NodeProbe) -> bool:
-            return await probe.revoke(digests[node]) is None
+    async def tell(probe: NodeProbe) -> NoAnswer | None:
+        async with places, aclosing(probe):
+            return await probe.revoke(digests[probe.node])
 
-        async with places:
-            return await ask(layout, node, question, ANSWER_WITHIN_S)
-
-    async def tell_all() -> list[bool]:
-        places = asyncio.Semaphore(_AT_ONCE)
-        return await asyncio.gather(*(tell(node, places) for node in nodes))
-
-    hosts = set(hosts)
     nodes = [name for name, at in network.nodes.items() if digests.get(name) and at.host in hosts]
-    answers = zip(nodes, asyncio.run(tell_all()), strict=True)
-    return {network.nodes[node].host for node, is_told in answers if not is_told}
+    silences = asyncio.run(ask_each(layout, nodes, tell, ANSWER_WITHIN_S))
+    return {network.nodes[node].host for node, silence in silences.items() if silence}
 
 
 def _warning(hosts: set[str]) -> str:

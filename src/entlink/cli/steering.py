@@ -38,6 +38,10 @@ UNHEARD = ("away", "interrupted")
 def add_node_options(parser: argparse.ArgumentParser, metavar: str = "node") -> None:
     parser.add_argument("node", metavar=metavar)
     add_directory(parser)
+    add_timeout(parser)
+
+
+def add_timeout(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--timeout",
         type=numbers.not_negative,
