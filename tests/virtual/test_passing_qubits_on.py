@@ -1,5 +1,7 @@
 """A qubit in the processor is its client's, until that passes it on behind its own programs."""
 
+from itertools import pairwise
+
 import pytest
 
 import entlink
@@ -70,3 +72,29 @@ def test_a_qubit_is_not_passed_on_behind_a_program_that_is_given_up(client, seco
         cluster.run(0.02)
     assert isinstance(passing.error, entlink.QubitGone) and is_gone(second, passed.name)
     assert all(call.error for call in early)
+
+
+def test_a_refused_release_leaves_the_qubit_with_its_client(client, second):
+    qubit = client.run(lambda p: p.new()).filled
+
+    def release_and_entangle_too_many(program):
+        program.release(entlink.Qubit(qubit.name))
+        for control, target in pairwise([program.new() for _ in range(13)]):
+            program.cnot(control, target)
+
+    assert isinstance(second.run(release_and_entangle_too_many).error, entlink.OverLimit)
+    assert isinstance(measured(second, qubit).error, entlink.Denied)
+    assert measured(client, qubit).filled == [0]
+
+
+def test_a_program_that_is_given_up_while_it_is_held_back_loses_its_qubits(client):
+    cluster, (flipped, passed) = client.cluster, client.run(lambda p: [p.new(), p.new()]).filled
+    cluster.inject("pause", "a", 0.2)
+    earlier = Call(client, lambda p: p.new())
+    held_back = Call(client, lambda p: (p.x(flipped), p.pass_on(passed)))
+    later = Call(client, lambda p: p.measure(entlink.Qubit(flipped.name), keep=True))
+    cluster.run(0.1)
+    held_back.cancel()
+    cluster.run(1)
+    assert earlier.error is None and isinstance(later.error, entlink.QubitGone)
+    assert is_gone(client, flipped.name) and is_gone(client, passed.name)

@@ -165,8 +165,12 @@ class BaseProgram(Generic[T]):
         names = {qubit.name for qubit in self._handles}
         passed = {each.qubit for each in listed if type(each) is operations.PassOn}
         earlier = {*client._given_up.by_program} if passed else set()
-        while not earlier.isdisjoint(client._given_up.by_program):
-            yield None, now_ns() + MS  # Any of those may yet be given up.
+        try:
+            while not earlier.isdisjoint(client._given_up.by_program):
+                yield None, now_ns() + MS  # Any of those may yet be given up.
+        except BaseException:
+            self._give_up(names, max(earlier))  # Its caller cannot tell that it was never sent.
+            raise
         in_doubt = client._given_up.among(names)
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
         sent = listed

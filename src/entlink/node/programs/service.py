@@ -418,7 +418,7 @@ class Programs:
         self._end(program, now)
         passed = {each.qubit for each in program.operations if type(each) is PassOn}
         for name, qubit in program.qubits.items():
-            qubit.is_passed_on = name in passed
+            qubit.client, qubit.is_passed_on = program.client, name in passed
         program.asked.finish(client.ProgramResults(program.ref, results))
 
     def _withdraw(self, program: ProgramRun, error: client.Error, now: int) -> None:
@@ -432,7 +432,7 @@ class Programs:
         program.moving_on.clear()
         for name in program.names:
             if qubit := account.qubits.pop(name, None):
-                qubit.client, qubit.used_at = program.client, now
+                qubit.used_at = now
                 account.qubits[name] = qubit
 
     def _reclaim(self, app: str, names: Iterable[str], now: int) -> None:
