@@ -11,6 +11,7 @@ from entlink.runtime.config import upkeep
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question, StopWish
+from entlink.system.paths import exists
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,7 +37,12 @@ def run(args: argparse.Namespace) -> int:
         return []
 
     patience_s = max(args.timeout, steering.LEAST_WAIT_S)
-    steering.wait_for(obstacles, patience_s, f"{args.node} has not begun to drain:")
+    try:
+        steering.wait_for(obstacles, patience_s, f"{args.node} has not begun to drain:")
+    except BaseException:
+        if not exists(layout.hold(args.node, "stopped")):  # etcd may have had it during the drain.
+            holds.await_record(layout, network, args.node, "stopped", is_held=False)
+        raise
     holds.await_record(layout, network, args.node, "stopped", is_held=True)
     print(f"{args.node} stays stopped until `entlink start {args.node}`.")
     return 0
