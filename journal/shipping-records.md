@@ -67,6 +67,7 @@ A lone order bears half of a mark and of a batch at each end, and one more datag
 - **One end's miss counted as a loss.** An end that had been away for over the retention time made the link `incomplete`, though its peer had sent everything. Now it only begins its span later.
 - **A lone end sent orders whose admission was not yet safe.** Seed 31 of `hosts` billed one as `unconfirmed` that no client had heard of. A lone span now stops before such an order.
 - **A look-up waited for a slow twin.** It now takes one store's answer, unless the node knows that it has lost orders.
+- **Three failed reads in 6 ms skipped a file for good,** so a brief read error left a gap (seed 464 of `archives`). The spool now tries for 30 s.
 - **The follower told its time in whole seconds,** which was too coarse for spans.
 
 The seed search gives every case a sound store, and most cases a twin that is down, slow, restored or lost. About 10,000 seeds pass, and so do 2,200 with workers. `tests/virtual/test_search_of_records.py` plants the faults that it must catch.

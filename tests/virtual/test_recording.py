@@ -308,3 +308,19 @@ def test_a_withdrawn_token_ends_its_connection(workers):
     node.reload(replace(node.config, recorders={"recorder.0": withdrawn}))
     cluster.run(0.1)
     assert caller.is_closed
+
+
+@pytest.mark.parametrize("for_s", [5, 100])
+def test_a_file_that_cannot_be_read_is_given_up_only_after_a_while(for_s):
+    cluster = recorded_cluster(retention_s=1)
+    agreed(cluster)
+    cluster.recorders[0].kill()
+    expire(cluster, *fulfil(cluster, 3))
+    for node in cluster.nodes.values():
+        node.disk.failing_reads = range(1 << 30)
+        cluster.at(cluster.now_s + for_s, setattr, node.disk, "failing_reads", range(0))
+    cluster.recorders[0].revive()
+    cluster.run(50)
+    found = bill(cluster)
+    expected = (3, "complete") if for_s == 5 else (0, "incomplete")
+    assert (len(found.orders), found.links["a:b"].state) == expected

@@ -16,7 +16,7 @@ from entlink.link.end import End
 from entlink.link.host import Host
 from entlink.link.usage.coverage import TakeCopies
 from entlink.model.config import NodeConfig
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -44,8 +44,6 @@ _LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
 _ORDERS_A_QUESTION = 8
 """So many records fit one line, even if each has a full window of unsaved pairs."""
-_PAUSE_NS = 2 * MS
-"""A node serves its orders for this long between two batches."""
 
 _log = logging.getLogger("entlink.records")
 
@@ -299,7 +297,7 @@ class Recording:
             if (shipment := caller.shipment) and shipment.has_room:
                 if batch := shipment.next_batch(self._ends, now):
                     self._send(caller, batch)
-                wake_at = min(wake_at, now + _PAUSE_NS if shipment.has_more else shipment.due_at)
+                wake_at = min(wake_at, shipment.due_at(now))
         self._host.audience.wake_at = wake_at
         sent = {each.store for each in self._greeted() if each.shipment and each.shipment.is_done}
         self._host.audience.is_up_to_date = sent >= self._confirmed.keys()

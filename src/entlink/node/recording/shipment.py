@@ -18,6 +18,8 @@ from entlink.wire.recording import Batch, Hurried
 BATCH_BYTES = 32 << 10
 """Reading more at once would hold up the node's orders."""
 MAX_UNCONFIRMED_BYTES = 1 << 20
+_PAUSE_NS = 2 * MS
+"""A node serves its orders for this long between two batches."""
 
 
 @dataclass(slots=True)
@@ -52,9 +54,10 @@ class Shipment:
     def is_done(self) -> bool:
         return self.has_room and not self.has_more
 
-    @property
-    def due_at(self) -> int:
-        """When a `Hurry` must be answered, even with no span."""
+    def due_at(self, now: int) -> int:
+        """When to read on, or else to answer a `Hurry`, even with no span."""
+        if self.has_more:
+            return now + (_PAUSE_NS if self._spool.failing_since == NEVER else SECOND)
         return min((until for *_, until in self._hurries.values()), default=NEVER)
 
     def hurry(self, link: str, ref: int, now: int, *, expects_mark: bool) -> None:

@@ -5,6 +5,7 @@ The first store is sound, as two old disks need one. The second fails in a way t
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
+from math import ceil
 from random import Random
 
 from entlink.lab.audit import records
@@ -16,7 +17,7 @@ from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
-from entlink.lab.virtual.search.strikes import both_disks_lost, log_uniform
+from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost, log_uniform
 from entlink.lab.virtual.search.tickets import wrong_bills
 from entlink.model.names import ends_of
 from entlink.model.time import SECOND
@@ -109,9 +110,17 @@ class RecordChecks:
 
     def _may_lack_orders(self, link: str, fault: str | None) -> bool:
         """Until it hears from its twin, a store lacks what has expired or left with a disk."""
-        faults = (each for each in self._cluster.history if isinstance(each, records.Fault))
-        if fault and {each.target for each in faults if each.action == "move"} >= {*ends_of(link)}:
+        faults = [each for each in self._cluster.history if isinstance(each, records.Fault)]
+
+        def struck(*actions: str) -> int:
+            return len(
+                {each.target for each in faults if each.action in actions} & {*ends_of(link)}
+            )
+
+        if fault and struck("move") == 2:
             return True
+        if struck("disk_full") and struck("disk_full", *LOSES_DISK) == 2:
+            return True  # A full disk keeps no expired order for any store.
         return self._is_set_back(fault) or both_disks_lost(self._case.strikes, link)
 
     def _is_set_back(self, fault: str | None) -> bool:
@@ -133,7 +142,8 @@ class RecordChecks:
         for name in (name for name, count in billed.items() if count > 1 + (name in used_again)):
             yield "billed_twice", f"{name} has {billed[name]} rows"
         for name, (link, at_ms) in self._admitted.items():
-            is_named = _is_in_doubt(found.links.get(link), at_ms, at_any_time=has_jumps)
+            known = found.links.get(link)
+            is_named = not self._is_exact(known) if has_jumps else _is_in_doubt(known, at_ms)
             if not (billed[name] or (link in lossy and is_named)):
                 yield "unnamed_gap", f"{name} of {at_ms} ms has no row, in {found.links.get(link)}"
         told = defaultdict[str, set[str]](set)
@@ -149,15 +159,17 @@ class RecordChecks:
 
     def _check_figures(self, found: Bill, lossy: list[str]) -> Iterator[tuple[str, str]]:
         """Figures that are called complete from the link's start must be so after any fault."""
-        began_s = self._cluster.recorders[0].wall_s - self._cluster.now_s
-        exact = {
-            link
-            for link, known in found.links.items()
-            if known.state == "complete" and (known.since_s or 0) <= began_s
-        }
-        inexact = [link for link in lossy if link not in exact]
+        inexact = [link for link in lossy if not self._is_exact(found.links.get(link))]
         for detail in disagreements(self._cluster.history, found.accounts, inexact):
             yield "wrong_usage", detail
+
+    def _is_exact(self, known: Coverage | None) -> bool:
+        """Its beginning is given in seconds, so that hides a loss in the first second."""
+        began_s = ceil(self._cluster.recorders[0].wall_s - self._cluster.now_s)
+        early = [strike for strike in self._case.strikes if strike.fault.at_s < 1]
+        if known is None or both_disks_lost(early, known.link):
+            return False
+        return known.state == "complete" and known.since_s == began_s
 
 
 def _strike(
@@ -189,8 +201,8 @@ def _strike(
     cluster.at(at_s + for_s, end)
 
 
-def _is_in_doubt(known: Coverage | None, at_ms: int, *, at_any_time: bool) -> bool:
-    if known is None or known.since_s is None or (at_any_time and known.state != "complete"):
+def _is_in_doubt(known: Coverage | None, at_ms: int) -> bool:
+    if known is None or known.since_s is None:
         return True
     doubts = (0, known.since_s + 1), *known.gaps, *known.presumed, *known.unverified
     return any(start * 1000 <= at_ms < end * 1000 for start, end in doubts)
