@@ -47,3 +47,13 @@ A restore could swap files, as for a node. That would throw away whatever only t
 ## A test that depended on speed
 
 The check that stores have a moving node's records takes 50 ms. A test of two planned moves had an order of one second's work, which had to stay unfinished through both. It had 7,610 of its 10,000 pairs when the second move began, and now ran out. Moving the check behind the pause was right in itself, as the records are then final, but did not help. The order is now four times as long.
+
+## Beside 0.5.0
+
+`tidewater --scale 0.25` ran for 30 s on three cores of a machine with a load of 35 to 58, twice with each version in turn. The later version has all other changes since 0.5.0 too, so these figures only bound what recording costs.
+
+| | 0.5.0 | With recorders |
+|---|---|---|
+| Service, in cores | 1.21, 1.29 | 1.46, 1.48, of which the recorders took 0.05 |
+| Stored orders fulfilled | 97.3%, 97.0% | 96.6%, 94.7% |
+| p99 of the answer | 25 ms, 42 ms | 53 ms, 78 ms |
