@@ -18,10 +18,10 @@ from entlink.wire.queries import END_HOUR, FIRST_HOUR, GetUsage, Selection, Usag
 from entlink.wire.usage import HOUR_S
 
 
-def add_period(parser: argparse.ArgumentParser, since: int = FIRST_HOUR) -> None:
+def add_period(parser: argparse.ArgumentParser) -> None:
     first = "the first hour, such as 2027-01, 2027-01-08, 2027-01-08T17 or 2027-01-08T00+01:00"
     last = "the first hour to leave out"
-    parser.add_argument("--since", type=_hour, default=since, metavar="TIME", help=first)
+    parser.add_argument("--since", type=_hour, default=FIRST_HOUR, metavar="TIME", help=first)
     parser.add_argument("--until", type=_hour, default=END_HOUR, metavar="TIME", help=last)
 
 

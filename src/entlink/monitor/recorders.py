@@ -20,12 +20,11 @@ from entlink.runtime.errors import first_of
 from entlink.runtime.recorder.asking import NoStore, RecorderLine, call_all
 from entlink.runtime.recorder.lines import Health
 from entlink.wire.queries import GetState, StoreState
-from entlink.wire.usage import DAY_S, HOUR_S
+from entlink.wire.usage import DAY_S, HOUR_S, ROW_DAYS
 
 Trouble = Literal["down", "damaged", "behind", "no_twin", "pruning"]
 BEHIND_S = 300
 """An idle link reports once a minute."""
-_ROWS_LAST_S = 35 * DAY_S
 _NO_STORE = "the network has no record store: run `entlink recorder add`"
 
 
@@ -107,7 +106,7 @@ def _troubles(
     elif lags_s and (lag_s := statistics.median(lags_s)) > BEHIND_S:
         yield "behind", f"it lacks the orders of the last {lag_s / 60:,.0f} min"
     cut_s = ((store.pruned_early or 0) + 1) * HOUR_S
-    if cut_s > now_s - _ROWS_LAST_S and store.size_bytes > store.max_bytes / 2:
+    if cut_s > now_s - ROW_DAYS * DAY_S and store.size_bytes > store.max_bytes / 2:
         yield "pruning", f"it is near its bound, and has pruned the rows before {moment(cut_s)}"
 
 

@@ -7,15 +7,14 @@ from msgspec import Struct
 from entlink.model.time import NEVER
 from entlink.wire.queries import FIRST_HOUR, Certainty, Coverage, Period, Selection
 from entlink.wire.recording import OldUsage, Span
-from entlink.wire.usage import DAY_S, HOUR_S
+from entlink.wire.usage import DAY_S, HOUR_MS, SUM_DAYS
 
-HOUR_MS = HOUR_S * 1000
 Times = tuple[tuple[int, int], ...]
 """Stretches of time in order, each from one millisecond to another."""
 _MAX_STRETCHES = 256
 _OVERTAKEN_WITHIN_S = 30
 """After this time, a span that ends before the last one shows that a clock was set back."""
-RECALLED_MS = 128 * DAY_S * 1000
+RECALLED_MS = SUM_DAYS * DAY_S * 1000
 """A gap before a link's first span is at most this long, as sums last no longer."""
 
 

@@ -5,10 +5,10 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from entlink.records import rows
-from entlink.records.coverage import HOUR_MS
 from entlink.records.database import Database, Values
 from entlink.records.rows import Row
 from entlink.records.tables import ORDERS
+from entlink.wire.usage import HOUR_MS
 
 Change = tuple[Row | None, Row]
 """A row before and after."""

@@ -8,7 +8,6 @@ from msgspec import Meta, msgpack
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Quote, Reason
 from entlink.records import feed, tables
-from entlink.records.coverage import HOUR_MS
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, NOBODY, Row
 from entlink.records.selecting import bookmark, condition, is_in, links_in, place_of
@@ -17,7 +16,7 @@ from entlink.records.tables import ORDERS
 from entlink.wire import queries
 from entlink.wire.queries import OrderRow, OrdersAnswer, Refusal, Selection
 from entlink.wire.recording import RefusedOrder
-from entlink.wire.usage import HOURS_A_DAY
+from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _LINK_HOURS_A_PAGE = 600
 _CHANGES_A_PAGE = 5000

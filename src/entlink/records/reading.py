@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Cause, Reason
 from entlink.model.time import NEVER
 from entlink.records import listing, sums
-from entlink.records.coverage import HOUR_MS, Known, certainty
+from entlink.records.coverage import Known, certainty
 from entlink.records.rows import NO_HOUR
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
@@ -22,7 +22,7 @@ from entlink.records.tables import SHEET
 from entlink.wire import queries
 from entlink.wire.client_messages import WAIT_BUCKETS
 from entlink.wire.queries import END_HOUR, FIRST_HOUR, Certainty, Coverage, Per, Selection
-from entlink.wire.usage import DAY_S, HOUR_S, HOURS_A_DAY, Amount
+from entlink.wire.usage import DAY_S, HOUR_MS, HOUR_S, HOURS_A_DAY, Amount
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import MAX_DEADLINE_MS, Reason
 from entlink.records import feed, rows, tables, upkeep
-from entlink.records.coverage import HOUR_MS
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store, Writer
@@ -33,7 +32,7 @@ from entlink.wire.recording import (
     Stored,
 )
 from entlink.wire.records import Record
-from entlink.wire.usage import HOURS_A_DAY, NOTHING
+from entlink.wire.usage import HOUR_MS, HOURS_A_DAY, NOTHING
 
 Batch = recording.Batch[Record, recording.Note]
 FULL_BACKLOG = 20_000

@@ -9,13 +9,13 @@ from msgspec import msgpack
 
 from entlink.model.names import origin_of
 from entlink.records import tables
-from entlink.records.coverage import HOUR_MS, RECALLED_MS, Known, widened
+from entlink.records.coverage import RECALLED_MS, Known, widened
 from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase
 from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row, sealed
 from entlink.records.sqlite import Sqlite
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
-from entlink.wire.usage import HOURS_A_DAY
+from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
 _REMEMBERED_NOTES = 8000

@@ -4,14 +4,12 @@ import logging
 from collections import defaultdict
 
 from entlink.records import sums, tables
-from entlink.records.coverage import HOUR_MS
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, OPEN
 from entlink.records.store import Store, Writer
 from entlink.records.tables import FROZEN, HOLDS, REFUSALS, REFUSED, SHEET
-from entlink.wire.usage import DAY_S, HOUR_S, HOURS_A_DAY
+from entlink.wire.usage import DAY_S, HOUR_MS, HOUR_S, HOURS_A_DAY, ROW_DAYS, SUM_DAYS
 
-ROW_DAYS, SUM_DAYS = 35, 128
 _ORDERS_A_STEP = 20_000
 _HOURS_A_STEP = 100
 _SETTLED_AFTER_S = 60

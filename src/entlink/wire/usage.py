@@ -11,6 +11,8 @@ HOUR_MS = HOUR_S * 1000
 HOUR_NS = HOUR_S * SECOND
 HOURS_A_DAY = 24
 DAY_S = HOURS_A_DAY * HOUR_S
+ROW_DAYS, SUM_DAYS = 35, 128
+"""A record store keeps rows and sums for so long."""
 
 
 class Figures(NamedTuple):
