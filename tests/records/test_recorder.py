@@ -72,7 +72,7 @@ def test_a_look_up_gets_the_last_order_of_a_name_while_that_is_in_use(host):
 
 
 def told(record):
-    ticket, receiver_id = record.ticket, record.notes.receiver_generation
+    ticket, receiver_id = record.ticket, record.notes.receiver_id
     return ticket, receiver_id, record.opened, record.verdict, amount_of(record, False)
 
 

@@ -48,7 +48,7 @@ def order(number, state="fulfilled", *, at_ms=None, terms=STORED, pairs=None, **
         cursors=(AckCursor(pairs), AckCursor(pairs)),
         verdict=None if state == "running" else RecordedVerdict(state, reason),
         submitted=10**12 + number,
-        notes=Notes(receiver_generation=receiver_id),
+        notes=Notes(receiver_id=receiver_id),
         hour=at_ms // HOUR_MS,
         admitted_ms=at_ms,
         decided_after_us=0 if state == "running" else 30_000,

@@ -31,7 +31,7 @@ class Party(Struct, frozen=True):
     node: str
     app: str
     ids: tuple[int, int]
-    """The least and the greatest `Ticket.generation` that is this application's."""
+    """The least and the greatest `Ticket.app_id` that is this application's."""
 
 
 class Selection(Struct, frozen=True, omit_defaults=True):

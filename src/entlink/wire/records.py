@@ -32,7 +32,7 @@ class Ticket(Struct, frozen=True, array_like=True, omit_defaults=True):
     terms: Terms
     bases: tuple[Basis, ...]
     weight: float
-    generation: int = 0
+    app_id: int = 0
     """It tells the requesting application from any other that has had its name."""
 
 
@@ -156,8 +156,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """As `short`, but on the word of a receiver, whose successor an old disk may lack."""
     in_doubt: tuple[Span, Span] = (NO_SPAN, NO_SPAN)
     """By side: where its application may have pairs that count as lost or unacknowledged."""
-    receiver_generation: int = 0
-    """That of the application which has accepted the order."""
+    receiver_id: int = 0
+    """The ID of the application which has accepted the order."""
     given_up_by: tuple[tuple[int, str], ...] = ()
     """By side: a generation of `seats`, and a client that lets its last pairs go for room."""
 
@@ -342,7 +342,7 @@ class Accepted(Struct, frozen=True, array_like=True, tag=8):
     bases: tuple[Basis, ...]
     client: str = ""
     lifeline: str = ""
-    generation: int = 0
+    receiver_id: int = 0
 
 
 class Acked(Struct, frozen=True, array_like=True, tag=9):

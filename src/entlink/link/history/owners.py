@@ -38,6 +38,6 @@ def _owner_of(order: LinkOrder) -> tuple[str, int | None]:
     """An order that no receiver has accepted yet is for any application of that name."""
     record = order.record
     if order.side == REQUESTER:
-        return app_of(order.flow), record.ticket.generation
+        return app_of(order.flow), record.ticket.app_id
     is_accepted = record.receiver_bases is not None
-    return record.ticket.receiver, record.notes.receiver_generation if is_accepted else None
+    return record.ticket.receiver, record.notes.receiver_id if is_accepted else None

@@ -81,8 +81,8 @@ def apply(record: Record, change: Change) -> None:
         if not reader.generation and change.client > reader.client:
             seat = Seat(0, change.client, change.lifeline)
             record.notes = replace(record.notes, seats=(successor, seat))
-        if change.generation:
-            record.notes = replace(record.notes, receiver_generation=change.generation)
+        if change.receiver_id:
+            record.notes = replace(record.notes, receiver_id=change.receiver_id)
 
 
 def is_usual(record: Record, applied: Change) -> bool:
@@ -380,7 +380,7 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         waived=one.waived | other.waived,
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
-        receiver_generation=max(one.receiver_generation, other.receiver_generation),
+        receiver_id=max(one.receiver_id, other.receiver_id),
         given_up_by=tuple(
             map(max, zip_longest(one.given_up_by, other.given_up_by, fillvalue=(0, "")))
         ),

@@ -55,13 +55,13 @@ class RunningTotals:
             return  # The order may lack them, and have other pairs at their positions.
         else:
             held_ns = 0
-        receiver, receiver_id = ticket.receiver, record.notes.receiver_generation
-        key = link, record.hour, hold.order.flow, ticket.generation, receiver, receiver_id
+        receiver, receiver_id = ticket.receiver, record.notes.receiver_id
+        key = link, record.hour, hold.order.flow, ticket.app_id, receiver, receiver_id
         qubits, total_ns = self._holds.get(key, (0, 0))
         self._holds[key], self._new_holds[key] = (qubits + count, total_ns + held_ns), None
 
     def refused(self, link: str, flow: str, ticket: Ticket, quote: Quote, now: int) -> Refusals:
-        refusals = self._new_refusals[link, flow, ticket.generation, quote.reason, quote.cause]
+        refusals = self._new_refusals[link, flow, ticket.app_id, quote.reason, quote.cause]
         refusals.count += 1
         refusals.latest.append((ticket, quote, now))
         return refusals

@@ -144,7 +144,7 @@ class Tally:
         if (flow := ticket.name.rpartition("/")[0]) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
         refusal = Refusal(
-            ticket.terms, answer, connection.client, refused_at, submitted, ticket.generation
+            ticket.terms, answer, connection.client, refused_at, submitted, ticket.app_id
         )
         self._refusals[flow].put(ticket.name, refusal, now)
         if not is_counted:
