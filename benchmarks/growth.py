@@ -36,7 +36,7 @@ def main(hours: float = 3, seed: int = 1) -> bool:
 
 
 def _cell(counts: Census) -> str:
-    objects, size, _ = counts
+    objects, size, *_ = counts
     count = sum(count for holder, count in objects.items() if holder not in caps())
     capped = sum(size[holder] for holder in caps())
     return f"{count} / {(sum(size.values()) - capped) // 1000} + {capped // 1000}"

@@ -120,7 +120,7 @@ class Churn:
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
         cached = Counter({_name_of(f): f.cache_info().currsize for f in _function_caches()})
         counts = {name: census(root) for name, root in roots.items()}
-        return counts | {"any process": Census(cached, Counter(), Counter())}
+        return counts | {"any process": Census(cached, Counter(), Counter(), Counter())}
 
     def _order(self):
         rng = self._rng
@@ -152,6 +152,8 @@ class Census(NamedTuple):
     size: Counter
     longest: Counter
     """The entries of the longest table that the attribute itself holds."""
+    longest_inside: Counter
+    """The same for a table inside one of those entries."""
 
 
 def census(root):
@@ -159,16 +161,18 @@ def census(root):
 
     A simulated disk, and whatever else belongs to the virtual cluster, is left out.
     """
-    objects, size, longest = counts = Census(Counter(), Counter(), Counter())
-    seen, queue = {id(root)}, deque([(root, "", False)])
+    objects, size, longest, inside = counts = Census(Counter(), Counter(), Counter(), Counter())
+    seen, measured, queue = {id(root)}, set(), deque([(root, "", False)])
     while queue:
         thing, holder, in_table = queue.popleft()
         if not isinstance(thing, int | float | str):  # those may be shared, or not, by chance
             objects[holder] += 1
         size[holder] += sys.getsizeof(thing)
-        if not in_table and isinstance(thing, TABLE):
-            entries = len(list(thing.items()) if isinstance(thing, Recent) else thing)
-            longest[holder] = max(longest[holder], entries)
+        table = thing._entries if isinstance(thing, Recent) else thing
+        if isinstance(table, TABLE) and id(table) not in measured:
+            measured.add(id(table))
+            lengths = inside if in_table else longest
+            lengths[holder] = max(lengths[holder], len(table))
         for entry in _parts(thing, holder, in_table):
             if id(entry[0]) not in seen and not _is_foreign(entry[0]):
                 seen.add(id(entry[0]))
@@ -179,12 +183,19 @@ def census(root):
 
 
 def grown(before, after, slack):
-    """By process and attribute, how many objects more than `slack` one census has over another."""
+    """By process and attribute, how many objects more than `slack` one census has over another.
+
+    A table with a cap may fill up, so only what is inside one of its entries counts.
+    """
+
+    def sizes(counts):
+        return Counter({**counts.objects, **{each: counts.longest_inside[each] for each in caps()}})
+
     return {
         (process, holder): count
         for process in before.keys() & after.keys()
-        for holder, count in (after[process].objects - before[process].objects).items()
-        if count > slack and holder not in caps()
+        for holder, count in (sizes(after[process]) - sizes(before[process])).items()
+        if count > slack
     }
 
 
