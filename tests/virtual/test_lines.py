@@ -310,8 +310,10 @@ def test_a_rationed_order_uses_the_qubits_that_an_earlier_hold_leaves():
 def test_a_key_order_leaves_room_for_holds_that_it_can_afford(qubits, held):
     holds = steadily("holder", keep(held, 1000, hold_ms=1000), 0.5, 2, 12)
     hardware = link(qubits=qubits, success_prob=2e-3 / qubits, decay_ms=2000)
-    run = Run([Request(0, "key", key(38_000, 340_000)), *holds], 14, hardware)
-    assert run.share_fulfilled("holder") == 1 and run.most_behind_s("key") < 5
+    keys = Request(0, "key", key(38_000, 340_000)), Request(0.1, "other", key(10_500, 340_000))
+    run = Run([*keys, *holds], 14, hardware)
+    assert run.share_fulfilled("holder") == 1
+    assert all(run.orders(app)[0].chance and run.most_behind_s(app) < 5 for app in ("key", "other"))
 
 
 def test_a_key_order_that_has_all_its_pairs_needs_no_place():

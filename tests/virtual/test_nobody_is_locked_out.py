@@ -3,8 +3,12 @@
 import pytest
 
 from entlink.lab.audit.check import audit_folder
+from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.replay import replay
+from entlink.model.orders import Terms
 from tests.support import cases
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import key, link
 
 
 @pytest.fixture
@@ -42,6 +46,27 @@ def test_a_long_booking_leaves_a_quarter_of_the_link(play):
     kinds = play(cases.long_booking())
     assert still_running(kinds["booker"]) == 1
     assert still_running(kinds["modestkey"]) >= 6
+
+
+@pytest.mark.xfail(reason="3% more is kept for small flows", raises=AssertionError, strict=True)
+def test_the_next_application_can_book_three_quarters_of_that_quarter(play):
+    assert still_running(play(cases.long_booking())["modestkey"]) >= 8
+
+
+@fails_if("is_largest", "it may book all but the reserve, which is only lent")
+def test_a_standing_order_leaves_room_for_another_applications_key_orders(is_largest):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=2000)], ["booker", "modest"])
+    for period_ms in range(60 if is_largest else 120, 200, 2):
+        sets = Terms.standing(8, 0.6, period_ms, 3 * cases.HOUR_MS // period_ms)
+        booking = cluster.app("a", "booker").order("b", sets)
+        cluster.run(0.5)
+        if booking.chance:
+            break
+    keys = []
+    for _ in range(12):
+        keys.append(cluster.app("a", "modest").order("b", key(50_000, 3 * cases.HOUR_MS)))
+        cluster.run(2)
+    assert booking.chance and sum(bool(order.chance) for order in keys) >= 6
 
 
 def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):

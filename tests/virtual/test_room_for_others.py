@@ -179,14 +179,16 @@ def test_a_set_that_needs_luck_can_still_be_passed():
     assert all(order.chance for order in run.orders())
 
 
-def test_bookings_leave_a_light_flow_the_time_that_it_is_using():
+@pytest.mark.parametrize(("pairs", "deadline_s"), [(400_000, 3600), (3300, 30)])
+def test_bookings_leave_a_light_flow_the_time_that_it_is_using(pairs, deadline_s):
+    """Only the brief ones can borrow the reserve."""
     requests = [Request(n * 0.4, "modest", SENSING) for n in range(150)]
     for at_s, app in enumerate("wxyz", 6):
         for n in range(20):
-            requests.append(Request(at_s + n / 50, app, key(400_000 >> n // 2, 3_600_000)))
+            requests.append(Request(at_s + n / 50, app, key(pairs >> n // 2, 1000 * deadline_s)))
     run = Run(requests, 61, link(success_prob=1e-4))
     assert run.orders("w")[0].chance
-    assert run.share_fulfilled("modest", after_s=40) > 0.9
+    assert min(run.share_fulfilled("modest", after_s=after_s) for after_s in (10, 40)) > 0.9
 
 
 @pytest.mark.parametrize("seed", [50552, 50734])
