@@ -98,6 +98,15 @@ def billed(make_cluster):
     return cluster
 
 
+def test_no_figures_are_taken_from_a_recorder_that_has_been_replaced(billed):
+    (network := load_network(billed.layout)).incarnations = dict.fromkeys(FIRST_TWINS, 1)
+    with (
+        pytest.raises(NoStore, match="has been replaced"),
+        asking_store(billed.layout, network, PATIENCE_S) as store,
+    ):
+        store.ask(GetUsage(), UsageAnswer)
+
+
 @pytest.mark.parametrize(("fault", "cure"), [("kill", "start"), ("pause", "resume")])
 def test_a_recorder_that_was_away_catches_up(billed, capsys, fault, cure):
     layout, supervisor = billed.layout, billed.supervisor

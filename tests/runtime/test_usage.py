@@ -201,11 +201,13 @@ def test_an_order_is_billed_as_soon_as_it_has_ended(make_cluster, capsys):
         assert report["complete"] and [row["fulfilled"] for row in report["rows"]] == [count]
 
 
-def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys):
+@pytest.mark.parametrize("has_served", [False, True])
+def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys, has_served):
     cluster = make_cluster(CHAIN)
     layout, supervisor = cluster.layout, cluster.supervisor
-    assert_serves(layout)
-    assert_billed(layout, capsys, "a:b", 1)
+    if has_served:
+        assert_serves(layout)
+        assert_billed(layout, capsys, "a:b", 1)
     for step in supervisor.kill, supervisor.start:
         for node in "ab":
             step(node)

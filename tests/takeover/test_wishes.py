@@ -217,6 +217,16 @@ def test_a_move_that_is_overtaken_leaves_the_successor_undrained(site, was_drain
     assert not site.report("c").is_moving
 
 
+def test_so_does_one_that_waits_for_a_paused_nodes_answer(site):
+    with in_the_drain(site, "c") as (move, _):
+        site.running[C].pause("c")
+        head = site.latest
+        assert site.board.append(Version.of(rules.after_move(head, ["c"], {})), head.revision)
+        assert move.wait() == 2
+    assert_serves_on(site, SPARE, 1)
+    assert not site.report("c").is_moving
+
+
 def test_each_host_moves_its_own_nodes_when_they_are_ready(site):
     with in_the_drain(site, "a", "c") as (move, _):
         eventually(lambda: site.latest.nodes["a"].host == SPARE)

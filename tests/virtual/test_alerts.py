@@ -7,7 +7,7 @@ from entlink.monitor.metrics import exposition
 from tests.support.alerts import assert_fired
 from tests.support.backlogs import idle_reader
 from tests.support.snapshots import snapshot_of
-from tests.support.virtual import SENSING, key, link
+from tests.support.virtual import SENSING, key, link, run_to_end
 from tests.virtual.test_starved_nodes import offer, starved
 
 
@@ -29,9 +29,12 @@ def test_nodes_that_wait_for_a_cpu_fire_only_that_alert(tmp_path):
     assert_fired(tmp_path, scrapes_under_load(starved("ab", turn_ms=30), 20), ["ShortOfCpu"])
 
 
-def test_orders_whose_receiver_keeps_crashing_fire_only_that_alert(tmp_path):
+@pytest.mark.parametrize("fulfilled_a_minute", [0, 1])
+def test_orders_whose_receiver_keeps_crashing_fire_only_that_alert(tmp_path, fulfilled_a_minute):
     cluster, scrapes = Cluster([link()]), []
     for _ in range(20):
+        for _ in range(fulfilled_a_minute):
+            assert run_to_end(cluster, cluster.app("a").order("b", key(1))) == ["fulfilled"]
         for _ in range(6):
             order = cluster.app("a").order("b", key(200, 3000))
             cluster.run_until(lambda order=order: order.chance or order.declined)
