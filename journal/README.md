@@ -42,6 +42,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Renewing a channel's keys by volume](key-renewal.md)
 - [Earlier disk formats live in one package](disk-formats.md)
 - [Taking lines out without changing behaviour](simplifying.md)
+- [The size of the source, and what could bring it down](source-size.md)
 - [A sensor's results wait for their round, and shared sensors take turns](results-wait-for-their-round.md)
 - [Who owns a node's drain](drains-of-commands.md)
 - [Stops and moves as wishes that hosts carry out](wishes.md)
