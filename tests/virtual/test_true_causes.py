@@ -71,10 +71,11 @@ def test_a_start_that_has_passed_is_hopeless_and_is_offered_a_later_one():
     assert run_to_end(cluster, cluster.app("a").order("b", offer.terms)) == ["fulfilled"]
 
 
-@pytest.mark.parametrize("count", [2, 5])
-def test_groups_that_come_at_once_are_told_that_the_links_are_taken(count):
-    cluster, peers = star(2, seed=1)
-    cluster.confine(8, turn_ns=300_000)
+@pytest.mark.parametrize("turn_us", [300, 600])
+@pytest.mark.parametrize(("count", "seed"), [(2, 1), *((5, seed) for seed in range(1, 21, 4))])
+def test_groups_that_come_at_once_are_told_that_the_links_are_taken(count, seed, turn_us):
+    cluster, peers = star(2, seed=seed)
+    cluster.confine(8, turn_ns=turn_us * 1000)
     cluster.run(1)
     groups = [cluster.app("h").group(peers, group_terms(8, 60_000, 0.95)) for _ in range(count)]
     cluster.run(2)

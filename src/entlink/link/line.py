@@ -9,11 +9,15 @@ from collections import deque
 from collections.abc import Callable, Collection
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from entlink.link.load import Load
 from entlink.model.allowance import CREDIT_NS, Allowance
 from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
+from entlink.model.orders import Cause, Quote
+from entlink.model.refusals import kept_waiting
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
 from entlink.wire.peer_messages import Request
@@ -136,6 +140,13 @@ class Line(metaclass=Slotted):
                 _Waiting(link, request, judge, is_new, until)
             )
             self._expires_at = min(self._expires_at, max(until, now + MS))
+
+    def refusal(self, ticket: Ticket, now: int) -> Quote:
+        """For an order whose turn is too late. One burst can fill the line even on idle cores."""
+        quote, strain = kept_waiting(ticket.terms), self._load.strain
+        is_busy = strain.gap_ns or strain.waits.slow_ns or strain.was_late
+        is_resting = self._ready_at(flow_of(ticket.name)) > now
+        return quote if is_busy or is_resting else replace(quote, cause=Cause.QUEUE)
 
     def charge(self, flow: str, began_cpu_ns: int, now: int, is_quote: bool = False) -> None:
         """A flow rests after slow steps, unless it has the node to itself.

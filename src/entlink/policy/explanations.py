@@ -34,6 +34,7 @@ Trial = Callable[[Job], float | None]
 
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_BURST_NS = 5 * MS
 _MUCH = 0.3
 """The nodes can be the cause of a refusal if they take this part of the order's time."""
 _WORTH_REFINING = 0.01
@@ -185,7 +186,7 @@ def refusal(
 def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Cause:
     """The link's present state is the `cause`, unless the nodes or a wait have cost as much."""
     deadline_ns, delays = job.terms.deadline_ns, job.delays
-    if job.late_ns > _MUCH * deadline_ns:
+    if job.late_ns > max(_MUCH * deadline_ns, job.terms.start_ns):  # Until then it waits anyway.
         return Cause.DELAY if delays.peer_ns > deadline_ns // 8 else _cpu_or_delay(delays)
     waited_ns = job.waited_ns(now)
     software_ns = sum(delays.sync) + delays.queueing_ns + 2 * (delays.hand_over_ns + delays.peer_ns)
@@ -203,8 +204,8 @@ def _slowest_step(delays: Delays) -> Cause:
 
 
 def _cpu_or_delay(delays: Delays) -> Cause:
-    """A short wait at the node is not to blame beside an application that takes far longer."""
-    is_queueing = delays.queueing_ns > max(MS, delays.taking.slow_ns // 8)
+    """One burst makes orders wait a few milliseconds to be armed, even on idle cores."""
+    is_queueing = delays.queueing_ns > max(_BURST_NS, delays.taking.slow_ns // 8)
     return Cause.CPU if delays.is_cpu_short or is_queueing else Cause.DELAY
 
 

@@ -21,7 +21,7 @@ from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import MAX_LOSS
-from entlink.model.refusals import kept_waiting, refusal
+from entlink.model.refusals import refusal
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits, starts
@@ -118,7 +118,7 @@ class Admissions:
         elif epoch is not self._epochs.current:
             self._answer(ticket, self._trouble(ticket, now) or refusal(Reason.CATCHING_UP), now)
         elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
-            self._answer(ticket, kept_waiting(ticket.terms), now)
+            self._answer(ticket, end.host.line.refusal(ticket, now), now)
         elif not (work and (step := self._guarded(ticket, now, next, work.steps, None))):
             self._take(request, now, work)
         elif step is _UNPLANNABLE:

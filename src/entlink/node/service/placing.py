@@ -148,7 +148,7 @@ class Placing:
             return
         asked.is_in_line = False
         if is_too_late or asked.connection is None:
-            self.answered(name, kept_waiting(request.ticket.terms), now)
+            self.answered(name, self._end.host.line.refusal(request.ticket, now), now)
         else:
             self._end.role.tell(request, now)
 
