@@ -14,7 +14,6 @@ from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import USUAL, Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import link
 
 FAST = replace(link(qubits=40, success_prob=2e-3, decay_ms=517), km=1)
@@ -98,9 +97,21 @@ def test_an_application_that_is_often_a_little_late_costs_another_no_orders():
     assert served(offer(cluster, kinds, 10)["prompt"]) > 0.95
 
 
-@fails_if("is_too_tight", "it gets in only when the link's figures err on the hopeful side")
-def test_the_chance_is_true_for_the_few_orders_of_a_lone_flow_that_get_in(is_too_tight):
-    kinds, orders = {"app": pairs(2, 9 if is_too_tight else 13)}, []
-    for seed in range(12 if is_too_tight else 2):
+@pytest.mark.parametrize("deadline_ms", [9, 10, 11, 13])
+def test_the_chance_is_true_for_the_few_orders_of_a_lone_flow_that_get_in(deadline_ms):
+    """If all got in, about 12, 6, 4 and 1% would fail."""
+    kinds, orders = {"app": pairs(2, deadline_ms)}, []
+    for seed in range(12):
         orders += offer(Cluster([FAST], seed=seed, timing=UNEVEN), kinds, 300, 0.5)["app"]
     assert chance_of_so_many_failures(orders) > 1e-3
+    assert served(orders) > 0.85 or deadline_ms < 13
+    missed = [order for order in orders if str(order.outcome) == "failed: handover_missed"]
+    assert len(missed) < 5
+
+
+def test_refused_orders_do_not_make_a_link_forget_that_it_is_quick():
+    kinds = {"hopeless": pairs(2, 7), "short": pairs(2, 13)}
+    cluster = Cluster([FAST], list(kinds), timing=USUAL)
+    offer(cluster, {"short": pairs(2, 20)}, 10)
+    offer(cluster, {"hopeless": kinds["hopeless"]}, 60)
+    assert served(offer(cluster, kinds, 5)["short"]) > 0.9

@@ -381,7 +381,8 @@ def _plan(
     is_batched = worth > TIGHT or delays.is_cpu_short
     patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
     patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
-    fresh_ns = 0 if worth == EASY else usable_ns
+    # A short order may have a narrow margin, within which a full memory always has an old pair.
+    fresh_ns = 0 if worth == EASY or delays.opening.usual_ns else usable_ns
     grace_ns = delays.grace_ns
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
     if terms.use_within_ms and not rise:

@@ -26,6 +26,8 @@ SHORT_MS, SHORT_IN_DELAYS = 30, 6
 """An order is short if it has under this time, or under so many times the sum of its delays."""
 _ORDERS, _GUESS_ORDERS = 128, 8
 """A step's figures rest on about so many orders. A guess counts as the second number."""
+_UNSURE = 2
+"""A guess rests on a few samples, and tight orders get in when those err. So its spread is wide."""
 _LEAST_SPREADS, _MOST_SPREADS = -3, 6
 """One stall counts for no more than this."""
 _FADING_NS, _STEP_NS = 10 * SECOND, MS // 4
@@ -37,19 +39,22 @@ _Figures = tuple[float, float]
 class _Step:
     """A constant time and an exponential wait, whose mean is the spread."""
 
-    __slots__ = ("_at", "_beyond_ns", "_count", "_excess_ns", "_sum_ns")
+    __slots__ = ("_at", "_beyond_ns", "_count", "_excess_ns", "_is_slow", "_sum_ns")
 
     def __init__(self) -> None:
         self._count = self._beyond_ns = self._excess_ns = 0.0
         self._sum_ns = self._at = 0
+        self._is_slow = False  # compared with the last guess
 
     def figures(self, sum_ns: int, guess: _Figures) -> _Figures:
-        """Such a wait exceeds its mean by 1/e of that on average, which one stall hardly moves."""
+        """Such a wait exceeds its mean by 1/e of that on average, which one stall hardly moves.
+
+        A sum that is lower than usual is mostly luck, so only orders can show that it helps.
+        """
         known = self._count / (self._count + _GUESS_ORDERS) * self._applies_to(sum_ns)
-        return (
-            known * self._beyond_ns + (1 - known) * guess[0],
-            known * self._excess_ns * math.e + (1 - known) * guess[1],
-        )
+        own = self._beyond_ns + max(self._sum_ns - sum_ns, 0), self._excess_ns * math.e
+        self._is_slow = own[0] + 2 * own[1] > guess[0] + 2 * guess[1]
+        return known * own[0] + (1 - known) * guess[0], known * own[1] + (1 - known) * guess[1]
 
     def add(self, ns: float, sum_ns: int, planned: Delay, now: int, *, is_over: bool) -> None:
         """If the step `is_over`, it took so long. Otherwise it was given up by then."""
@@ -59,13 +64,15 @@ class _Step:
         ns = mean_ns + min(max(ns - mean_ns, _LEAST_SPREADS * spread_ns), _MOST_SPREADS * spread_ns)
         self._count = min(self._count * self._applies_to(sum_ns) + 1, _ORDERS)
         self._sum_ns += int((sum_ns - self._sum_ns) / self._count)
-        self._beyond_ns += (ns - sum_ns - self._beyond_ns) / self._count
-        self._excess_ns += (max(ns - sum_ns - self._beyond_ns, 0) - self._excess_ns) / self._count
+        error_ns = ns - sum_ns - self._beyond_ns
+        excess_ns = max(error_ns, 0) if self._count > 1 else spread_ns / math.e
+        self._beyond_ns += error_ns / self._count
+        self._excess_ns += (excess_ns - self._excess_ns) / self._count
         self._at = now
 
     def doubt(self, now: int) -> None:
         """Refused orders cannot show that a slow spell is over, so the guess slowly returns."""
-        self._count *= math.exp(min(self._at - now, 0) / _FADING_NS)
+        self._count *= math.exp(min(self._at - now, 0) / _FADING_NS * self._is_slow)
         self._at = now
 
     def _applies_to(self, sum_ns: int) -> bool:
@@ -97,9 +104,9 @@ class ShortOrders:
         opening_ns, closing_ns = _opening_ns(delays), _closing_ns(delays)
         least_ns = max(sync.spread_ns / 2, delays.queueing_ns / 2)
         # The order's sync may have to wait for the one before.
-        guess = sync.slow_ns / 2, math.hypot(sync.spread_ns, sync.slow_ns / 4, herald.spread_ns)
+        guess = 0, _UNSURE * math.hypot(sync.spread_ns, sync.slow_ns / 4, herald.spread_ns)
         opening = self._opening.figures(opening_ns, guess)
-        others = self._closing.figures(closing_ns, (0, min(opening[1], 0.75 * closing_ns)))
+        others = self._closing.figures(closing_ns, (0, min(opening[1], closing_ns)))
         closing = min(others[0], max(opening[0], 0), closing_ns), min(others[1], opening[1])
         if own := self._closings.get(applications_of(ticket)):
             closing = own.figures(closing_ns, closing)
