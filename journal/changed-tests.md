@@ -399,3 +399,58 @@ A later reader found `test_a_move_that_is_overtaken_leaves_the_successor_undrain
 | The audit allows for the wait for the record store after both ends have restarted. | An order could wait so long although the store had answered. |
 | A retry that makes a second order after two old disks counts as a reuse of its name. | Such an order is held only to check 1.2, as an heir's repeat already was. |
 | Four weakened tests keep their lower limits: test_large_orders.py, test_goodput.py, test_full_machine.py and test_room_for_others.py. | The product still misses the old limits. Each of those is a strict expected failure with a known issue. |
+
+## Changes for 0.6.0
+
+**Method.** A model that wrote none of these changes planted faults in a copy of the product, and ran the checks that each concerns.
+Where a test's workload had changed, the same fault went into 0.5.0 too. That comparison found what reading had not: two tests whose assertions were untouched had stopped reaching their rule.
+No cost budget or floor on goodput changed. Every expected failure is strict, and one that names no strictness now is so by default.
+
+### The checks that were to be strict again
+
+| Change, and why | Planted fault | Verdict |
+|---|---|---|
+| The test of growth holds each bounded table to its cap, as it had failed on most seeds. | A table with no cap, three that ignore theirs, an expiry that never runs, and a list that grows inside a capped entry. | **Mended.** It missed the last, which 0.5.0 caught, and now measures the tables inside entries. It passes 40 of 40 seeds. It does not fill the two caps of `UntoldOrders`, whose limit test_last_words.py guards. |
+| The cases of billing after old disks are all enforced, and read the store. | An old open copy gets a second row. No copy gets a row. The first copy wins. | Caught by 17, 44 and 2 of the 83 cases. Other tests catch a store in which the last copy wins, or no row is superseded. |
+| Full CPUs excuse a refusal only if other work filled them. | A node spins, and refuses every order for `cpu`. | The 40 orders are unverified, where 0.5.0 passed them. On idle CPUs the refusals are a violation, as before. |
+| Each refusal of a burst counts. | An idle link refuses 25 orders at once, and one later. | Caught, where 0.5.0 passed. Losses that all lie within one second still count as one event. |
+| One long run enforces the independent check's timed rules. | Late reclaims, outcomes 2 ms late, failed orders, a modest application that is refused or kept waiting, a link that is out for 2 s in 8, and a false `presumed`. | Rules 2.9, 3.2, 5.2, 5.5, 5.19, 5.7, 11.12 and 11.3 broke, in runs of a minute on three cores. The long run itself was not run with a fault. |
+| Orders that met a measured stall may leave a rule undecided. | The lead refuses two thirds of the modest orders, on crowded cores. | **Narrowed.** The long run would have passed, also for waits that the service caused. Only other work now excuses, and an undecided rule makes the run a skip. |
+| The overtaken move also meets a node that is already drained. | The successor inherits the drain. The warden follows the node to its standby, and leaves its drain there. | **Mended.** It caught only the first. A new test pauses the node, and catches the second. |
+| Bookings leave a whole quarter. | They leave 19% or 23%. One order may take 75%. One flow gets only 53%. Small flows are left more. | Each is caught. |
+
+### Admission
+
+One flow's lasting orders now stop at 56% of a link, so twelve tests place smaller ones.
+
+| Change | Planted fault | Verdict |
+|---|---|---|
+| The booking beside other flows' holds went from 74% to 56%. | No booking can spare any time. | **Restored.** Only 0.5.0 caught it. Two flows now book 71% together. |
+| The first booking beside a light flow shrank likewise. | Bookings ignore the time that light flows use. | **Restored.** Only 0.5.0 caught it. The rule now matters only for loans, so a case with brief bookings was added. |
+| Six of twelve modest key orders must get in beside a long booking, where eight had to. | The room for small flows grows. | **Looser, with no proof.** Eight would fit outside the quarter. That limit is back as an expected failure. |
+| That test's first order of 74% is refused. | None was needed. | **It hid a loss.** A standing order may still book 75%. Beside one, 0.5.0 admitted eight such key orders, and this release admitted none. It has a test of its own. |
+| The other smaller orders. | An absent reader counts as present, a quote remembers an old flood, a retry time ignores bookings, a removed application keeps its orders, and an order on a noisy link is served or loses its place. | Both versions catch each. No fault was found that either version of the stalled reader's test catches. |
+| A refusal for darkness needs 0.6 s of it, as orders wait out less. | The wait is 0.9 s, or none. Orders are admitted in the dark. | Each is caught. |
+| New tests hold short orders to their chances. | The planned spread is halved, or nearly trebled. | Each is caught, and 0.5.0 fails three of the eight cases. The tightest deadline of a lone flow is an expected failure. |
+| A start that has passed is `hopeless`, and a quote waits for a second. | No start is too near. The line has no bound. | The changed tests catch each. |
+
+### Other changes
+
+| Change, and why | Planted fault | Verdict |
+|---|---|---|
+| The audit excuses the wait for the store after both ends restart, even if the store answered at once. | The wait is a seventh of the time, or 7 s, or outlasts the answer. | Accepted, as test_third_copy.py catches each. |
+| Hosts carry out moves, so the tests that patched the command's own drain went, or use `--now`. | A node runs while etcd holds its move. Sets are not skipped. Ready nodes stay paused. All are paused at once. | The new tests catch each. |
+| The test that a replaced process gives no figures went with the nodes' usage. | A client believes a replaced recorder. | **Restored** for recorders. |
+| The test of `presumed` first billed an order. | None. | **Restored.** The earlier set-up passed 12 of 12 runs, so both are tested. |
+| Made-up counters carry `broken`, which the node now counts. | The node never counts it. | **Mended.** The alert still fired, as its link fulfilled nothing. A second case fulfils some. |
+| Applications have IDs, so the tests of guessed generations went. Nodes are told of revocations. | A namesake owns earlier IDs. A revocation is not saved. | Each is caught. |
+| An edit that etcd refuses is taken back, and etcd has a new layout. | The edit stays. A forged value is believed. | Each is caught. |
+| A qubit is its client's until that passes it on. A clone that keeps its names is a stated limit, unless the holder is told of it. | Any client may use the qubit. The holder ignores that setting. | Each is caught. |
+| Tests of clients of 0.1.0, of hosts of 0.4.0 and of old module names went with their code. | None. | Accepted. One expected failure, on going back to 0.4.0, went because that step is no longer offered. |
+| Check 6.2 also asks again after a trip of 5 ms, 1.9 excuses a name that two old disks forgot, and a missed forgery is tried on two more orders. | None. | These are slightly looser, and were only read. |
+| Lists of processes include the recorders, a flood keeps 8 examples and not 16, a moved key order is four times as long, and made-up IDs have a `~`. | None. | As strict. They were only read. |
+
+**Still not enforced in CI.** Rules 3.17, 3.25, 3.26, 10.3 and 10.5 need heirs and quiet cores, and the long run has no heirs.
+
+**One promise was traded.** With two old disks, the record store has replaced the station as the witness of a failure. It outlasts the station's restart.
+But with the station running and both recorders down, a cancelled order was fulfilled in four of four lives, and in none on 0.5.0. That is a known issue.
