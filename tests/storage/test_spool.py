@@ -150,3 +150,13 @@ def test_a_copy_keeps_the_expired_orders_for_the_stores_and_for_no_look_up():
     copied = {(entry.link, entry.body) for entry in spooled(spool)}
     assert copied == {(entry.link, entry.body) for entry in source.filed}
     assert spool.whole_for_ns == NEVER and target.ledger.filed_after("a:b", -1, 100) == []
+
+
+def test_a_copy_ends_and_names_the_expired_orders_that_it_cannot_read():
+    source, target = Host(Random(1)), Host(Random(2))
+    source.file(20)
+    source.checkpoint()
+    source.checkpoint(11)
+    source.disk.failing_reads = range(NEVER)
+    copy_links(source.ledger, lambda _: target.ledger)
+    assert target.ledger.spool(()).whole_for_ns < NEVER

@@ -47,8 +47,8 @@ class Spool(Protocol):
     """How far the archive's files have been read."""
     is_at_end: bool
     """Whether the last `read` left nothing that had been filed by then."""
-    failing_since: int
-    """The running time since which the next file cannot be read, or `NEVER`."""
+    failures: int
+    """So many times the next file could not be read. It is skipped in the end."""
 
     @property
     def cursor(self) -> bytes:

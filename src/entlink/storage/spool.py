@@ -10,13 +10,12 @@ from contextlib import suppress
 
 from msgspec import DecodeError, Struct, msgpack
 
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER
 from entlink.storage.archive import Archive
 from entlink.storage.interface import ArchivedOrder, DiskError
 
 _NAMED_WRITERS = 4
-_PATIENCE_NS = 30 * SECOND
-"""A file that cannot be read for so long is skipped."""
+_ATTEMPTS = 30
 
 _log = logging.getLogger("entlink.storage")
 
@@ -46,7 +45,7 @@ class ArchiveSpool:
         self._read_early: set[ArchivedOrder] = set()  # before a checkpoint wrote them
         self._hole_ns = -NEVER
         """The entries that were skipped just before `place` had been filed by this time."""
-        self.failing_since = NEVER
+        self.failures = 0
         ends = archive.ends_of_writers()
         for data in cursors:
             with suppress(DecodeError):
@@ -89,12 +88,12 @@ class ArchiveSpool:
         try:
             rows, reached = self._archive.rows_from(self.place, size)
         except DiskError as error:
-            self.failing_since = min(self.failing_since, self._running_ns())
-            if self._running_ns() < self.failing_since + _PATIENCE_NS:
+            self.failures += 1
+            if self.failures < _ATTEMPTS:
                 return []
             _log.error("%s. A record store may miss some orders", error)
             rows, reached = [], self._archive.end_of_file(self.place)
-        self.failing_since, entries = NEVER, []
+        self.failures, entries = 0, []
         for place, following, (filed_ns, entry) in rows:
             hole_ns = NEVER if place > self.place else self._hole_ns
             self._missed_ns = max(self._missed_ns, min(hole_ns, filed_ns))

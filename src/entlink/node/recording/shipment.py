@@ -40,7 +40,7 @@ class Shipment:
         self.has_more = True
         self._spool = spool
         self._worker = worker
-        self._number = 0
+        self._number = self._retry_at = 0
         self._unconfirmed: deque[tuple[int, int, int]] = deque()  # numbers, places and sizes
         self._sent: dict[str, _Sent] | None = None
         self._hurries: dict[str, tuple[int, int, int]] = {}
@@ -57,7 +57,7 @@ class Shipment:
     def due_at(self, now: int) -> int:
         """When to read on, or else to answer a `Hurry`, even with no span."""
         if self.has_more:
-            return now + (_PAUSE_NS if self._spool.failing_since == NEVER else SECOND)
+            return max(now + _PAUSE_NS, self._retry_at)
         return min((until for *_, until in self._hurries.values()), default=NEVER)
 
     def hurry(self, link: str, ref: int, now: int, *, expects_mark: bool) -> None:
@@ -71,8 +71,11 @@ class Shipment:
 
     def next_batch(self, ends: Mapping[str, End], now: int) -> Batch[Raw, Raw] | None:
         """Spans come only after all that has been filed, as they leave out the finished orders."""
+        if now < self._retry_at:
+            return None
         spool, place = self._spool, self._spool.place
         entries = spool.read(BATCH_BYTES)
+        self._retry_at = now + SECOND if spool.failures else 0
         batch = Batch[Raw, Raw](self._worker, self._number + 1, spool.cursor)
         size = sum(len(entry.body) for entry in entries)
         batch.finished = [(entry.link, Raw(entry.body)) for entry in entries if entry.link]
