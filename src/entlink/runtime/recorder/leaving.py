@@ -32,7 +32,7 @@ def records_at_stake(
     if not network.recorders:
         return [f"the usage of {nodes[0]} is in no record store until `entlink recorder add`"]
     links = [n for n in (*network.links, *network.removals) if {*ends_of(n)} & {*nodes}]
-    answers, silent = asyncio.run(_refresh_all(layout, network, links))
+    answers, filled, silent = asyncio.run(_refresh_all(layout, network, links))
     staying = {name: each for name, each in answers.items() if name not in leavers}
     problems = [
         f"no record store that stays has the last records of {node}"
@@ -44,16 +44,17 @@ def records_at_stake(
     ]
     for name in leavers:
         heirs = (each for heir, each in staying.items() if recorders.twin_of(network, heir) == name)
-        if not (any(each.is_in_step for each in heirs) if name in answers else staying):
+        if not (any(h.is_in_step for h in heirs) if name in answers else filled & staying.keys()):
             problems.append(f"no record store that stays is known to have the bills of {name}")
     return problems and [*problems, *silent]
 
 
 async def _refresh_all(
     layout: Layout, network: Network, links: list[str]
-) -> tuple[dict[str, Refreshed], list[str]]:
-    """Returns the answers of the recorders that work, and why the others do not."""
-    answers, silent = {}, []
+) -> tuple[dict[str, Refreshed], set[str], list[str]]:
+    """Returns the answers of the recorders that work, those of them that have filled themselves
+    from their twins, and why the others do not work."""
+    answers, filled, silent = {}, set(), []
 
     async def refresh(name: str, line: RecorderLine | NoStore) -> None:
         try:
@@ -63,9 +64,11 @@ async def _refresh_all(
                 if line.health.trouble:
                     raise NoStore(f"{name}: {line.health.trouble}")
                 answers[name] = await line.ask(Refresh(links, PATIENCE_S), Refreshed)
+                if not line.health.is_filling:
+                    filled.add(name)
         except NoStore as error:
             silent.append(str(error))
 
     called = await call_all(layout, network, PATIENCE_S)
     await asyncio.gather(*starmap(refresh, called.items()))
-    return answers, sorted(silent)
+    return answers, filled, sorted(silent)
