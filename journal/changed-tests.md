@@ -428,11 +428,29 @@ One flow's lasting orders now stop at 56% of a link, so twelve tests place small
 | The booking beside other flows' holds went from 74% to 56%. | No booking can spare any time. | **Restored.** Only 0.5.0 caught it. Two flows now book 71% together. |
 | The first booking beside a light flow shrank likewise. | Bookings ignore the time that light flows use. | **Restored.** Only 0.5.0 caught it. The rule now matters only for loans, so a case with brief bookings was added. |
 | Six of twelve modest key orders must get in beside a long booking, where eight had to. | The room for small flows grows. | **Looser, with no proof.** Eight would fit outside the quarter. That limit is back as an expected failure. |
-| That test's first order of 74% is refused. | None was needed. | **It hid a loss.** A standing order may still book 75%. Beside one, 0.5.0 admitted eight such key orders, and this release admitted none. It has a test of its own. |
+| That test's first order of 74% is refused. | None was needed. | **It hid a loss.** A standing order may still book 75%. Beside one, 0.5.0 admitted eight such key orders, and this release admitted none. That is an expected failure now. No rule can allow such an order, keep the quarter for every later newcomer, and admit those too. |
 | The other smaller orders. | An absent reader counts as present, a quote remembers an old flood, a retry time ignores bookings, a removed application keeps its orders, and an order on a noisy link is served or loses its place. | Both versions catch each. No fault was found that either version of the stalled reader's test catches. |
 | A refusal for darkness needs 0.6 s of it, as orders wait out less. | The wait is 0.9 s, or none. Orders are admitted in the dark. | Each is caught. |
-| New tests hold short orders to their chances. | The planned spread is halved, or nearly trebled. | Each is caught, and 0.5.0 fails three of the eight cases. The tightest deadline of a lone flow is an expected failure. |
+| New tests hold short orders to their chances. | The planned spread is halved, or nearly trebled. | Each is caught, and 0.5.0 fails three of the eight cases. |
 | A start that has passed is `hopeless`, and a quote waits for a second. | No start is too near. The line has no bound. | The changed tests catch each. |
+
+### The nodes' records
+
+Nodes keep no usage now, so these tests read the record store. Another model, which had not written the changes, planted the faults.
+
+| Change, and why | Planted fault | Verdict |
+|---|---|---|
+| Expected failures on old disks became tests that pass with a store. A replaced receiver and a late backup expect the true answers. | The ends ignore the store, or a second admission. A backup brings no pairs. | Each is caught. |
+| Tests of gaps, of leaving and of removed links follow the store. One loses two hosts that do not hold both twins. | Two empty disks mark no loss. A node always counts as up to date, or never asks the store. | Each is caught. |
+| With both clocks decades wrong, the state was no longer asserted. | Those hours have wrong pairs. | **Restored,** with the figures. One state is worse than in 0.5.0, and is a known issue. |
+| The fixtures of usage asserted only that there is no gap. | No span is sent. | **Restored.** |
+| The search lets clocks jump in a quarter of its seeds, and judged no state in those. | None was needed. | **It hid a bug.** Two clocks that went back made a loss `complete`. That is mended, and only test_wall_clocks.py finds it. |
+| The search checks rows by name, where it compared the ends' totals. | A copy that one disk has counts as safe. No row is superseded. | The first is caught by a new rule. The search misses the second, which tests/records and test_third_copy.py catch. Its rule on exact figures had hardly ever applied, and is mended. |
+| The search allows a named gap after a full disk, which keeps no expired order. | Such a gap is not named. Every hole counts as a loss. | Accepted. test_recording.py catches the first, and the search the second. |
+| The expected failure of a refused burst ran its failing life first. | None. | **Mended.** Its 40 sound lives had never run, and must now pass. The failing life changes with the trace. |
+| Old ledgers are billed from the store. | Old rows are left out, or count twice. | Each is caught. No test opens the usage of format 6 with one end alone. |
+
+The deleted tests of the shelf, of sheets and of the station's memory were not read again.
 
 ### Other changes
 
