@@ -237,6 +237,18 @@ def test_an_etcd_that_asks_for_a_user_can_be_used(site, tmp_path, capsys):
     assert "etcd" not in site.said(capsys, "status")
 
 
+def test_status_names_a_user_that_may_only_read(site, capsys):
+    etcd = site.board._etcd
+    for name in ("root", "entlink"):
+        etcd._post("/auth/user/add", name=name, password="secret")
+        etcd._post("/auth/role/add", name=name)
+        etcd._post("/auth/user/grant", user=name, role=name)
+    etcd._post("/auth/role/grant", name="entlink", perm={"permType": 0, **_range("/entlink/")})
+    etcd._post("/auth/enable")
+    site.first.etcd_user.write_text("entlink:secret")
+    assert "read and write the prefix /entlink/" in site.said(capsys, "status", status=1)
+
+
 def test_every_port_follows_the_base_port(tmp_path):
     base = next(free_ports(A, B))
     with start_etcd(tmp_path / "etcd") as etcd:

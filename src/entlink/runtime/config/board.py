@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec import Struct
 
-from entlink.runtime.config.etcd import Etcd, EtcdDown, Put
+from entlink.runtime.config.etcd import Etcd, EtcdDown, EtcdRefused, Put
 from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
 from entlink.runtime.config.moves import Move
@@ -198,8 +198,12 @@ class Board:
         )
 
     def why_unchangeable(self) -> str | None:
-        """A full etcd still answers reads and renews leases, and so looks well."""
+        """An etcd that refuses changes still answers reads and renews leases, and so looks well."""
         if not (alarms := sorted(self._etcd.alarms())):
+            try:  # No such key exists, so this only tries the user's right to write.
+                self._etcd.change([self._put("none", None)], {})
+            except EtcdRefused as error:
+                return str(error)
             return None
         why = "is full" if alarms == ["NOSPACE"] else "refuses all changes"
         return f"etcd {why}: mend that, and disarm its alarm {' and '.join(alarms)}"
