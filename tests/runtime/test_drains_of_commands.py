@@ -216,3 +216,16 @@ def test_a_stop_at_once_that_is_killed_after_its_hold_still_ends_the_node(make_c
     assert subprocess.run([sys.executable, *words], check=False).returncode == 9
     eventually(lambda: not locks.is_running(layout, "b"))
     assert layout.hold("b", "stopped").exists()
+
+
+@fails_if("is_suspended", "the command keeps the time of its own drain")
+def test_the_drain_of_a_restore_ends_with_its_timeout(make_cluster, tmp_path, is_suspended):
+    cluster, backup = make_cluster({("a", "b"): FAST}), tmp_path / "b.zip"
+    assert command(cluster.layout, "backup", "b", backup) == 0
+    with in_the_drain(cluster, "restore", "b", backup, "--timeout", "2") as (process, operator, _):
+        if is_suspended:
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(4)
+        else:
+            assert process.wait() == 2
+        assert not operator.inspect().draining
