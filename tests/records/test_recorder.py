@@ -16,7 +16,8 @@ from entlink.wire.recording import (
 )
 from entlink.wire.records import RecordedVerdict
 from entlink.wire.usage import Counted, Figures
-from tests.support.recording import HOUR, MEASURED, START_MS, order, span
+from tests.support.open_bugs import fails_if
+from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
 
 
 def test_a_batch_is_confirmed_with_its_cursor_stored(host):
@@ -83,6 +84,14 @@ def test_an_order_with_two_outcomes_is_flagged_and_billed_once(host):
     assert [row.two_outcomes for row in host.rows()] == [True, True, False]
     assert host.ask(queries.GetState()).two_outcomes == 2
     assert [(row.fulfilled, row.failed) for row in host.usage()] == [(3, 0)]
+
+
+@fails_if("clocks_jump", "only the hours within two minutes of its deadline are searched")
+def test_a_request_that_old_disks_admit_again_in_the_next_hour_is_billed_once(host, clocks_jump):
+    edge_ms, half_ms = START_MS + HOUR_MS, 300_000 if clocks_jump else 50_000
+    host.send(order(1, "unconfirmed", at_ms=edge_ms - half_ms, both_ends_restarted=True))
+    host.send(order(1, at_ms=edge_ms + half_ms, opened=1 << 40))
+    assert [(row.fulfilled, row.unconfirmed) for row in host.usage()] == [(1, 0)]
 
 
 def test_a_client_cannot_have_orders_for_free_by_repeating_its_clock(host):
