@@ -46,10 +46,10 @@ def sound_records(folder, exercised, seconds, calm_s, timed=(), **options):
     pytest.fail(f"the run did too little:\n{findings}")
 
 
-def assert_caught(records, is_chosen, jobs=1):
+def assert_caught(records, is_chosen):
     """Each forgery against the chosen checks, if the run has material for it."""
     names = [name for name, (check, _) in doctor.FORGERIES.items() if is_chosen(check)]
-    results = doctor.trial(records, names, jobs)
+    results = doctor.trial(records, names)
     assert "caught" in results.values()
     assert [name for name in names if results[name] == "MISSED"] == []
 

@@ -28,6 +28,7 @@ class Forger:
         first = int(passed_over * len(orders))
         orders[:] = orders[first:] + orders[:first]
         self._parts = {part[0]["name"]: part for part in records.parts}
+        self._indexes: dict[str, dict] = {}  # each part's entries, by their first time and kind
 
     def orders(self, mode: str = "keep", state: str = "fulfilled") -> Iterator[Order]:
         """Those of two or more pairs, whose applications both lived to the end."""
@@ -66,7 +67,9 @@ class Forger:
 
     def edit(self, entry: dict, **changes) -> None:
         part = self._part_of(entry)
-        next(e for e in part if e["t"] == entry["t"] and e["kind"] == entry["kind"]).update(changes)
+        if (name := part[0]["name"]) not in self._indexes:
+            self._indexes[name] = {(e["t"], e["kind"]): e for e in reversed(part)}
+        self._indexes[name][entry["t"], entry["kind"]].update(changes)
 
     def remove(self, entries: list[dict]) -> None:
         for entry in entries:

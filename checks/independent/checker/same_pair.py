@@ -124,7 +124,8 @@ def _voids_are_told(order: Order, findings: Findings) -> None:
         lost = {
             pair["position"]: pair["t"]
             for pair_id, pair in other.reported.items()
-            if pair_id in end.got.keys() - other.got.keys()
+            if pair_id in end.got
+            and pair_id not in other.got
             and pair["client"].left_at > pair["t"] + TIME_TO_REPORT
         }
         for entry in (entry for entry in end["lookup"] if lost and entry.get("final")):
