@@ -26,7 +26,7 @@ def test_every_promise_holds_on_a_quiet_machine(tmp_path):
     seed = int(os.environ.get("ENTLINK_LONG_RUN_SEED", "1"))
     run.whole_network(tmp_path, seed, FAULTS_S, FAULT_GAP_S, calm_s=CALM_S, watch_host=True)
     gc.disable()  # It would take most of the time.
-    print(findings := judge(records := files.read([tmp_path])))
+    print(findings := judge(files.read([tmp_path])))
     assert not findings.broken, f"the records are in {tmp_path}"
 
     judged = {check.split()[0] for check in findings.passed + findings.undecided}
