@@ -54,6 +54,14 @@ Of 66,533 admitted orders, 1,915 failed where 2,458 were stated. But 54 of the 3
 
 Goodput in virtual time stayed within 0.002 on `overload`, `rough`, `uneven` and `crowded`, and rose by 0.004 on `fleeting`.
 
+## Orders that come too late for a warm memory
+
+On a link of 200 pairs a second, real processes failed 225 of 226 orders of 7 ms that were told 0.78. Their arms reached the station too late. An order without pairs counted as bad luck with photons there, so only the quick survivors taught the link.
+An order that expires now counts too, if its forecast found the memory stocked. The same run then admits about 15 such orders, and refuses the rest.
+Counting every order that left without a herald was wrong, as some leave long before they expire.
+
+The price is more refusals near the cliff. Over eight virtual seeds with uneven delays, 77% of the orders of 15 ms were served before, and 66% are now. Single seeds range from 24 to 92% either way.
+
 ## What is left
 
 - A link that refuses all of its short orders learns nothing. Its figures fade over 10 s, and it then admits a few on its first guess, which may be too hopeful.

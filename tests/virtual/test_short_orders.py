@@ -115,3 +115,14 @@ def test_refused_orders_do_not_make_a_link_forget_that_it_is_quick():
     offer(cluster, {"short": pairs(2, 20)}, 10)
     offer(cluster, {"hopeless": kinds["hopeless"]}, 60)
     assert served(offer(cluster, kinds, 5)["short"]) > 0.9
+
+
+def test_a_link_learns_from_orders_that_came_too_late_for_its_warm_memory():
+    """A new pair takes 5 ms here, so such an order could also have had bad luck with photons."""
+    orders = []
+    for seed in range(6):
+        cluster = Cluster([link(success_prob=1e-4, decay_ms=600)], seed=seed, timing=UNEVEN)
+        offer(cluster, {"app": pairs(1, 7.5, confidence=0.5)}, 5, 20)
+        orders += offer(cluster, {"app": pairs(1, 6.1, confidence=0.5)}, 15, 20)["app"]
+        assert served(offer(cluster, {"app": pairs(1, 12, confidence=0.8)}, 5, 20)["app"]) > 0.8
+    assert chance_of_so_many_failures(orders) > 1e-3

@@ -86,6 +86,8 @@ class _Trial:
     entry: Entry
     admitted_at: int
     is_first: bool
+    is_stocked: bool
+    """Whether a warm memory was all but sure to have its pairs."""
     bound_at: int = 0
 
 
@@ -120,10 +122,14 @@ class ShortOrders:
             if step:
                 step.doubt(now)
 
-    def admitted(self, name: str, entry: Entry, at: int, *, is_first: bool) -> None:
+    def admitted(
+        self, name: str, entry: Entry, at: int, needs_ns: float, *, is_first: bool
+    ) -> None:
+        """If it `is_first`, its pairs need so long on average, given what the memory has."""
         if len(self.trials) >= _REMEMBERED:  # Their holders are gone.
             del self.trials[next(iter(self.trials))]
-        self.trials[name] = _Trial(entry, at, is_first and entry.job.starts is None)
+        is_first &= entry.job.starts is None
+        self.trials[name] = _Trial(entry, at, is_first, needs_ns < _STEP_NS)
 
     def left(self, name: str, herald: Herald | None, at: int, now: int) -> None:
         """The order has had its last pairs, or has left the queue without them.
@@ -135,10 +141,11 @@ class ShortOrders:
         entry, plan, delays = trial.entry, trial.entry.plan, trial.entry.job.delays
         if herald:
             trial.bound_at = at
+            is_whole = bool(herald.spare) and len(herald.halves) == plan.pairs
         else:
+            is_whole = trial.is_stocked and at >= entry.expires
             at = min(at, entry.expires + plan.closing_spread_ns)
             del self.trials[name]
-        is_whole = herald and herald.spare and len(herald.halves) == plan.pairs
         was_ready = is_whole and plan.recipe and not plan.recipe.empties
         mean_ns, variance, _ = plan.alone.time
         if trial.is_first and (was_ready or variance < max(delays.opening.spread_ns, MS / 2) ** 2):
