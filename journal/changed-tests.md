@@ -431,7 +431,7 @@ One flow's lasting orders now stop at 56% of a link, so twelve tests place small
 | That test's first order of 74% is refused. | None was needed. | **It hid a loss.** A standing order may still book 75%. Beside one, 0.5.0 admitted eight such key orders, and this release admitted none. That is an expected failure now. No rule can allow such an order, keep the quarter for every later newcomer, and admit those too. |
 | The other smaller orders. | An absent reader counts as present, a quote remembers an old flood, a retry time ignores bookings, a removed application keeps its orders, and an order on a noisy link is served or loses its place. | Both versions catch each. No fault was found that either version of the stalled reader's test catches. |
 | A refusal for darkness needs 0.6 s of it, as orders wait out less. | The wait is 0.9 s, or none. Orders are admitted in the dark. | Each is caught. |
-| New tests hold short orders to their chances. | The planned spread is halved, or nearly trebled. | Each is caught, and 0.5.0 fails three of the eight cases. |
+| New tests hold short orders to their chances. | The planned spread is halved, or nearly trebled. | Each is caught, and 0.5.0 fails three of the eight cases. But real processes then showed false chances beside a warm memory, which needed a fix and another test. The case `warm` rests on lucky seeds: it is reported to miss its floor of 80% served on five of eight. |
 | A start that has passed is `hopeless`, and a quote waits for a second. | No start is too near. The line has no bound. | The changed tests catch each. |
 
 ### The nodes' records
@@ -469,6 +469,7 @@ The deleted tests of the shelf, of sheets and of the station's memory were not r
 | Lists of processes include the recorders, a flood keeps 8 examples and not 16, a moved key order is four times as long, and made-up IDs have a `~`. | None. | As strict. They were only read. |
 
 **Still not enforced in CI.** Rules 3.17, 3.25, 3.26, 10.3 and 10.5 need heirs and quiet cores, and the long run has no heirs.
+No test in CI forges a record against rules 2.9, 3.2, 5.2, 5.5, 5.7 and 5.19, as that took longer than the run. `doctor` does so by hand.
 
 **One promise was traded.** With two old disks, the record store has replaced the station as the witness of a failure. It outlasts the station's restart.
 But with the station running and both recorders down, a cancelled order was fulfilled in four of four lives, and in none on 0.5.0. That is a known issue.
