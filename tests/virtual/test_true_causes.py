@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from entlink import Refused
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Reason, Terms
+from entlink.model.time import US
 from entlink.wire import client_messages as wire
 from tests.support.groups import group_terms, star
 from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
@@ -88,3 +90,12 @@ def test_a_quote_for_a_brief_order_can_wait_for_a_late_sign_of_life():
     cluster.run(2)
     cluster.inject("pause", "b", for_s=0.02)
     assert quote(cluster, Terms("keep", 500, 0.9, 10)).reason is Reason.HOPELESS
+
+
+@pytest.mark.parametrize(("sync_us", "cause"), [(1300, "delay"), (5000, "disk")])
+def test_only_a_slow_disk_is_blamed_for_a_short_order(sync_us, cause):
+    hop, sync = Span(30 * US, 40 * US), Span(sync_us * US, sync_us * US)
+    cluster = Cluster([link()], timing=Timing(hop, stream=hop, sync=sync, local_devices=True))
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    cluster.run(1)
+    assert quote(cluster, replace(ONE_PAIR, deadline_ms=6, confidence=0.95)).cause == cause
