@@ -65,8 +65,6 @@ _UNTRIED_NS = 3 * MS
 _STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
 """Stalls are too rare to show in a link's delays. A set takes up to this risk to outlast one."""
 _NEGLIGIBLE = 1e-4
-_IN_STEP = 1.15
-"""Whatever slows an opening often slows the closing too, which widens their spread so much."""
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -441,7 +439,7 @@ def _steps(
     (opening, closing), hop_ns = (delays.opening, delays.closing), delays.peer_ns // 2
     if opening.usual_ns:
         opening_spread_ns = opening.spread_ns * (terms.start_ns < 2 * opening.slow_ns)
-        spread_ns = _IN_STEP * math.hypot(opening_spread_ns, closing.spread_ns)
+        spread_ns = math.hypot(opening_spread_ns, closing.spread_ns)
         return opening.usual_ns, closing.usual_ns, spread_ns
     # The order's sync may have to wait for the one before.
     arming_ns = sum(delays.sync) + delays.queueing_ns + 2 * hop_ns + delays.herald.usual_ns
