@@ -54,20 +54,46 @@ Of 66,533 admitted orders, 1,915 failed where 2,458 were stated. But 54 of the 3
 
 Goodput in virtual time stayed within 0.002 on `overload`, `rough`, `uneven` and `crowded`, and rose by 0.004 on `fleeting`.
 
+## The few that get in
+
+The guess was that these rest on lucky figures. That was the lesser half. A wider spread made 12 ms orders fail *more* often, 9% against 3%, and nearly all as `handover_missed`.
+An order that barely fits is tried with the narrowest margin, which spares it the emptying. That plan bound the *oldest* usable pairs, and a full memory always has one at the margin's edge.
+So about a fifth of those hand-overs came too late, where the plan said none would. A short order now gets the youngest pairs.
+
+The table has a lone flow on 16 new links with uneven delays, at an order every 2 s. A cell has the share admitted, and the failures against those stated. The true risks are about 12, 6, 4 and 1.4%.
+
+| Option | 9 ms | 10 ms | 11 ms | 12 ms |
+|---|---|---|---|---|
+| Before | 7%; 31 against 5 | 35%; 89 against 23 | 75%; 98 against 44 | 95%; 34 against 39 |
+| Only a wider guess and a doubt that shrinks with the count | 0%; 1 against 0 | 2%; 10 against 2 | 11%; 24 against 8 | 37%; 56 against 24 |
+| Only the youngest pairs | 9%; 21 against 6 | 32%; 27 against 20 | 80%; 36 against 39 | 95%; 17 against 41 |
+| The youngest pairs and a wider guess (chosen) | 1%; 2 against 1 | 7%; 7 against 5 | 38%; 15 against 24 | 75%; 21 against 38 |
+
+- The guess has 2.5 times its spread, and no longer adds half a sync to its mean. A quick link still admits all of its 6 ms orders. On even delays a lone flow's 13 ms orders fell from 57% to 41% admitted, and 0.5.0 asks for 13.7 ms there.
+- A sum of delays that is lower than usual lowers no figure. Refusals fade only figures that are worse than the guess, or a hopeless flow would make a link forget that it is quick.
+- A factor of 1.15 on measured spreads went. It refused 8% of the 17 ms orders where 0.5.0 refused 3% and failed 2.5%.
+- A window of 384 orders, and a doubt of 1/√n on the measured spread, gained nothing that showed above the noise.
+
+0.5.0 and this rule, with the guess still at twice its spread, ran at once on the same busy cores for 70 s, each with four links. A cell has the share fulfilled, and the failures against those stated.
+
+| Deadline | 0.5.0 | Now |
+|---|---|---|
+| 12 ms | 19%; 121 against 32 | 2%; 4 against 4 |
+| 17 ms | 85%; 179 against 137 | 85%; 105 against 171 |
+| 25 ms | 99.3%; 2 against 2 | 99.5%; 3 against 8 |
+
 ## Orders that come too late for a warm memory
 
 On a link of 200 pairs a second, real processes failed 225 of 226 orders of 7 ms that were told 0.78. Their arms reached the station too late. An order without pairs counted as bad luck with photons there, so only the quick survivors taught the link.
 An order that expires now counts too, if its forecast found the memory stocked. The same run then admits about 15 such orders, and refuses the rest.
 Counting every order that left without a herald was wrong, as some leave long before they expire.
 
-The price is more refusals near the cliff. Over eight virtual seeds with uneven delays, 77% of the orders of 15 ms were served before, and 66% are now. Single seeds range from 24 to 92% either way.
+The price is more refusals near the cliff. Over eight virtual seeds with uneven delays, 77% of the orders of 15 ms were served before, and 66% are now. Single seeds range from 24 to 92% either way. Without the factor of 1.15 on measured spreads, 86% are served.
 
 ## What is left
 
-- A link that refuses all of its short orders learns nothing. Its figures fade over 10 s, and it then admits a few on its first guess, which may be too hopeful.
-  Twelve new links with uneven delays admitted 102 of 1,740 orders of 9 ms, and 28 failed against 4. Before, 189 of 618 failed against 20. These did not cure it:
-  a fading that slows with each failure, ignoring 1 ms of change in the delays, and other weights for the guess. A least guessed spread of 1 ms refused 92% of the 8 ms orders of a quick link, of which none fails.
-  The cure is to time both steps without an order, by a probe.
+- A link only estimates a risk, so it cannot tell 4% from 6% at once. A deadline just past the limit gets in now and then, and those few fail at its true rate. One just within it is often refused.
+- A link that refuses all of its short orders learns nothing. A probe could time both steps, but needs a sync at each end for every refusal, and was not built.
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.
 - A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.
