@@ -67,9 +67,9 @@ The table has a lone flow on 16 new links with uneven delays, at an order every 
 | Before | 7%; 31 against 5 | 35%; 89 against 23 | 75%; 98 against 44 | 95%; 34 against 39 |
 | Only a wider guess and a doubt that shrinks with the count | 0%; 1 against 0 | 2%; 10 against 2 | 11%; 24 against 8 | 37%; 56 against 24 |
 | Only the youngest pairs | 9%; 21 against 6 | 32%; 27 against 20 | 80%; 36 against 39 | 95%; 17 against 41 |
-| The youngest pairs and a wider guess (chosen) | 1%; 2 against 1 | 7%; 7 against 5 | 38%; 15 against 24 | 75%; 21 against 38 |
+| The youngest pairs and a wider guess (chosen) | 2%; 1 against 2 | 22%; 14 against 14 | 58%; 28 against 36 | 87%; 26 against 42 |
 
-- The guess has 2.5 times its spread, and no longer adds half a sync to its mean. A quick link still admits all of its 6 ms orders. On even delays a lone flow's 13 ms orders fell from 57% to 41% admitted, and 0.5.0 asks for 13.7 ms there.
+- The guess has 2.3 times its spread, and no longer adds half a sync to its mean. A quick link still admits all of its 6 ms orders. On even delays a lone flow's 13 ms orders went from 57% to 53% admitted, and 0.5.0 asks for 13.7 ms there.
 - A sum of delays that is lower than usual lowers no figure. Refusals fade only figures that are worse than the guess, or a hopeless flow would make a link forget that it is quick.
 - A factor of 1.15 on measured spreads went. It refused 8% of the 17 ms orders where 0.5.0 refused 3% and failed 2.5%.
 - A window of 384 orders, and a doubt of 1/√n on the measured spread, gained nothing that showed above the noise.
@@ -88,11 +88,11 @@ On a link of 200 pairs a second, real processes failed 225 of 226 orders of 7 ms
 An order that expires now counts too, if its forecast found the memory stocked. The same run then admits about 15 such orders, and refuses the rest.
 Counting every order that left without a herald was wrong, as some leave long before they expire.
 
-The price is more refusals near the cliff. Over eight virtual seeds with uneven delays, 77% of the orders of 15 ms were served before, and 66% are now. Single seeds range from 24 to 92% either way. Without the factor of 1.15 on measured spreads, 86% are served.
+The price is more refusals near the cliff. Over eight virtual seeds with uneven delays, 77% of the orders of 15 ms were served before, and 66% are now. Single seeds range from 24 to 92% either way. Without the factor of 1.15 on measured spreads, 90% are served.
 
 ## What is left
 
-- A link only estimates a risk, so it cannot tell 4% from 6% at once. A deadline just past the limit gets in now and then, and those few fail at its true rate. One just within it is often refused.
+- A link only estimates a risk, so it cannot tell 4% from 6% at once. A deadline just past the limit gets in now and then, and those few fail at its true rate. At 10 orders a second, 2% of the 9 ms orders above got in, and 8 failed against 2. One just within it is often refused.
 - A link that refuses all of its short orders learns nothing. A probe could time both steps, but needs a sync at each end for every refusal, and was not built.
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.

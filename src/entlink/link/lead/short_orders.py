@@ -26,7 +26,7 @@ SHORT_MS, SHORT_IN_DELAYS = 30, 6
 """An order is short if it has under this time, or under so many times the sum of its delays."""
 _ORDERS, _GUESS_ORDERS = 128, 8
 """A step's figures rest on about so many orders. A guess counts as the second number."""
-_UNSURE = 2.5
+_UNSURE = 2.3
 """A guess rests on a few samples, and tight orders get in when those err. So its spread is wide."""
 _LEAST_SPREADS, _MOST_SPREADS = -3, 6
 """One stall counts for no more than this."""
