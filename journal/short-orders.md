@@ -82,6 +82,9 @@ The table has a lone flow on 16 new links with uneven delays, at an order every 
 | 17 ms | 85%; 179 against 137 | 85%; 105 against 171 |
 | 25 ms | 99.3%; 2 against 2 | 99.5%; 3 against 8 |
 
+Five new seeds of all 24 links passed the audit with the final rule, on busy cores. No order of 9 ms got in. At 12 ms, 36 of 59,613 did, and 7 failed against 1.7.
+At 17 ms, 40% were served, and 1,133 failed against 1,624. At 25 ms, 97% were served, and 164 failed against 347.
+
 ## Orders that come too late for a warm memory
 
 On a link of 200 pairs a second, real processes failed 225 of 226 orders of 7 ms that were told 0.78. Their arms reached the station too late. An order without pairs counted as bad luck with photons there, so only the quick survivors taught the link.
