@@ -28,6 +28,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [How the nodes feed and consult the record store](shipping-records.md)
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
+- [What the record store and the fixes cost](cost-of-the-record-store.md)
+- [IDs that a client makes up](made-up-ids.md)
+- [Restarts, copies and crowds](restarts-copies-and-crowds.md)
 - [A version names its secrets](named-secrets.md)
 - [An application is its name and its generation](application-generations.md)
 - [An application's ID goes with its token](application-ids.md)
