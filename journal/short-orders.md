@@ -100,3 +100,8 @@ The price is more refusals near the cliff. Over eight virtual seeds with uneven 
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.
 - A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.
+
+## The widening has a bound
+
+The factor on a guess first applied to a long path's delay too. With 15 ms each way, a follower's orders of up to 156 ms were then all refused, and so never corrected the guess, where 19 of 60 had been served.
+One run of large orders fell from 25 to 10. The widening now adds at most 3 ms, which gives 28 and 21. It changes nothing for spreads under 2.3 ms.

@@ -22,7 +22,7 @@ def turn():
 
 host, wait = Mock(turn=Mock(side_effect=turn)), Loop.wait
 linux.now_ns = lambda: host.turn.call_count * SECOND
-Loop.wait, heap.give_back = lambda loop, _until: wait(loop, 0), Mock()
+Loop.wait, heap.give_back = lambda loop, _until: wait(loop, 0), Mock(return_value=0)
 part.run_worker(Layout(Path(sys.argv[1])), "a", "a", PartOptions(), None, lambda _loop: host)
 print(heap.give_back.call_count)
 """

@@ -26,8 +26,11 @@ SHORT_MS, SHORT_IN_DELAYS = 30, 6
 """An order is short if it has under this time, or under so many times the sum of its delays."""
 _ORDERS, _GUESS_ORDERS = 128, 8
 """A step's figures rest on about so many orders. A guess counts as the second number."""
-_UNSURE = 2.3
-"""A guess rests on a few samples, and tight orders get in when those err. So its spread is wide."""
+_UNSURE, _MOST_UNSURE_NS = 2.3, 3 * MS
+"""A guess rests on a few samples, and tight orders get in when those err. So its spread is wide.
+
+That doubt is about the software, so it does not grow with a long path's delay.
+"""
 _LEAST_SPREADS, _MOST_SPREADS = -3, 6
 """One stall counts for no more than this."""
 _FADING_NS, _STEP_NS = 10 * SECOND, MS // 4
@@ -106,7 +109,8 @@ class ShortOrders:
         opening_ns, closing_ns = _opening_ns(delays), _closing_ns(delays)
         least_ns = max(sync.spread_ns / 2, delays.queueing_ns / 2)
         # The order's sync may have to wait for the one before.
-        guess = 0, _UNSURE * math.hypot(sync.spread_ns, sync.slow_ns / 4, herald.spread_ns)
+        spread_ns = math.hypot(sync.spread_ns, sync.slow_ns / 4, herald.spread_ns)
+        guess = 0, min(_UNSURE * spread_ns, spread_ns + _MOST_UNSURE_NS)
         opening = self._opening.figures(opening_ns, guess)
         others = self._closing.figures(closing_ns, (0, min(opening[1], closing_ns)))
         closing = min(others[0], max(opening[0], 0), closing_ns), min(others[1], opening[1])
