@@ -22,6 +22,11 @@ REFERENCE_DIGESTS = {
     "bright": "b7b1c2d5bd82eae6",
     "crowded": "afb5b5adbecfbef2",
     "storm": "3e2c30b4b0b28525",
+    "town": "18eeebc3409763cd",
+    "field": "45c9ba1957499709",
+    "rolling": "583a3b3abc3e415d",
+    "quick": "4cd8746c9c4c071b",
+    "swarm": "c3f2fee9f49562ce",
 }
 
 

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable
 
-from entlink.lab.scenario import others, reference
+from entlink.lab.scenario import field, others, reference
 from entlink.lab.scenario.rows import Scenario
 from entlink.runtime.faults import EVERYTHING, Fault
 
@@ -22,6 +22,11 @@ SCENARIOS: dict[str, Callable[[random.Random, float, float, float], Scenario]] =
     "crowded": reference.crowded,
     "storm": reference.storm,
     "tunable": reference.tunable,
+    "town": field.town,
+    "field": field.field,
+    "rolling": field.rolling,
+    "quick": field.quick,
+    "swarm": field.swarm,
     "hub": others.hub,
     "busy-hub": others.busy_hub,
     "fast-link": others.fast_link,
