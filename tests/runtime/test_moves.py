@@ -12,6 +12,8 @@ from entlink.runtime.config.export import export_host
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
+from entlink.runtime.recorder.asking import asking_store
+from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
@@ -100,6 +102,12 @@ def await_link(layout, node, peer):
 
 def is_stopped_for_good(layout, part):
     return layout.successor(part).exists() and not locks.is_running(layout, part)
+
+
+def is_in_step(layout, recorder):
+    with asking_store(layout, load_network(layout), PATIENCE_S, fresh=False) as store:
+        health = store.ask(GetHealth(), Health)
+        return store.client.recorder.name == recorder and not health.is_filling
 
 
 def answers(layout, node):
@@ -201,6 +209,7 @@ def test_parts_move_back_to_a_host_that_was_only_paused(make_hosts):
     hosts = make_hosts(CHAIN, a=OTHER, b=OLD, c=OTHER)
     home = hosts.running[OLD]
     paused = list(home.pids())
+    eventually(lambda: is_in_step(hosts.first, "recorder.0"))  # so its next round is far off
     for part in paused:
         home.pause(part)
     move_host(hosts, "by hand", OLD, NEW)

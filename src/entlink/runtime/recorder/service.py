@@ -90,13 +90,14 @@ class Service:
 
     async def _work(self, tasks: asyncio.TaskGroup) -> None:
         keeper, settings = self.keeper, self.settings
-        self._shift = (
-            Shipping(tasks, keeper, settings, self._answer_application),
-            Following(tasks, keeper, settings),
+        following = Following(tasks, keeper, settings)
+        shipping = Shipping(
+            tasks, keeper, settings, self._answer_application, following.hear_refusal
         )
+        self._shift = shipping, following
         self._has_tried.set()
         tasks.create_task(self._look_for_damage())
-        tasks.create_task(self._close_orphans(self._shift[1]))
+        tasks.create_task(self._close_orphans(following))
         await wait_for(keeper.has_failed, SOUND_AFTER_S)
         keeper.recover()
         await keeper.has_failed.wait()

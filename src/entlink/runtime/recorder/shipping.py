@@ -75,10 +75,12 @@ class Shipping:
         keeper: Keeper,
         settings: Settings,
         answer: Callable[[str, bytes], Awaitable[bytes]],
+        on_refusal: Callable[[], None],
     ) -> None:
         self._tasks = tasks
         self._keeper = keeper
         self._answer = answer
+        self._on_refusal = on_refusal
         self._contacts: dict[str, _Contact] = {}
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
@@ -200,6 +202,7 @@ class Shipping:
         """Batches wait to be read together, as each would otherwise wake a thread, and run cold."""
         message = None if data.startswith(_BATCH) else recording.from_node(data)
         if isinstance(message, Denied):
+            self._on_refusal()
             raise ConnectionError(message.why)
         contact.why_absent = None
         if not isinstance(message, Query):

@@ -56,6 +56,11 @@ class Following:
         self._settings = settings
         self._is_wanted.set()
 
+    def hear_refusal(self) -> None:
+        """A node refuses a recorder that has been replaced, and only the twin can confirm that."""
+        if time.monotonic() > self._tried_s + RETRY_S[1]:
+            self._is_wanted.set()
+
     async def catch_up(self, patience_s: float) -> bool:
         """Returns whether the store has all that the twin had at the call."""
         asked_s = time.monotonic()
