@@ -29,6 +29,19 @@ The *window* is where two old disks can still undo news: it had not reached the 
 A prototype on the virtual cluster found one more rule. Seed 500150 of `archives` admitted one request twice, so a doubted or open row is left out if its request has one that got further.
 That rule must not cover sure rows, or a client that repeats its clock's reading would order for free.
 
+## Finding a request's other row
+
+Rows are kept by hour, and at first only the hours within two minutes of a row's deadline were searched. Clocks that had jumped further got one request billed twice.
+
+| Option | Verdict |
+|---|---|
+| Try every hour that the store has | That is 840 look-ups for each row that comes as open or doubted, and every measured order first comes as open. |
+| Index only the unsure rows | An unsure row that comes second must still find a sure one, so it needs the first option too. |
+| Let the node mark a request that may have been admitted before | It changes the stored record, and an open row would still need both searches. |
+| Index all rows by link and name | Chosen. No rule reads a clock, and a look-up by ID takes one search in place of 840. |
+
+Side by side on SQLite, a row grew from 402 to 471 bytes, and the twins' writes from 8.8 to 11.7 MB a second. Their CPU stayed at 0.16 cores, and 15,200 orders a second became 14,800.
+
 ## The twin
 
 | Option | Verdict |

@@ -49,7 +49,8 @@ class Traffic:
             if rng.random() < 0.3:  # Its client came back with the verdict.
                 copies.append((order(number, "unconfirmed", pairs=pairs, **how), False))
             if rng.random() < 0.3:  # Old disks have admitted the same request again.
-                how |= {"name": last.ticket.name, "at_ms": at_ms + 40, "submitted": last.submitted}
+                how["at_ms"] += rng.choice((40, rng.randrange(-99, 99) * HOUR_MS))  # Clocks jump.
+                how |= {"name": last.ticket.name, "submitted": last.submitted}
                 del how["flow"]
                 again = order(number + 1, "unconfirmed", both_ends_restarted=True, **how)
                 copies.append((again, False))

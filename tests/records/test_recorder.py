@@ -1,5 +1,6 @@
 """What the recorder makes of batches, and what it tells the nodes."""
 
+import pytest
 from msgspec.structs import replace
 
 from entlink.link.usage.amounts import amount_of
@@ -16,7 +17,6 @@ from entlink.wire.recording import (
 )
 from entlink.wire.records import RecordedVerdict
 from entlink.wire.usage import Counted, Figures
-from tests.support.open_bugs import fails_if
 from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
 
 
@@ -86,11 +86,13 @@ def test_an_order_with_two_outcomes_is_flagged_and_billed_once(host):
     assert [(row.fulfilled, row.failed) for row in host.usage()] == [(3, 0)]
 
 
-@fails_if("clocks_jump", "only the hours within two minutes of its deadline are searched")
-def test_a_request_that_old_disks_admit_again_in_the_next_hour_is_billed_once(host, clocks_jump):
-    edge_ms, half_ms = START_MS + HOUR_MS, 300_000 if clocks_jump else 50_000
-    host.send(order(1, "unconfirmed", at_ms=edge_ms - half_ms, both_ends_restarted=True))
-    host.send(order(1, at_ms=edge_ms + half_ms, opened=1 << 40))
+@pytest.mark.parametrize("jump_ms", [100_000, 600_000, 400 * HOUR_MS, -400 * HOUR_MS])
+@pytest.mark.parametrize("step", [1, -1], ids=["in order", "reversed"])
+def test_a_request_that_old_disks_admit_again_in_any_hour_is_billed_once(host, jump_ms, step):
+    at_ms = START_MS + HOUR_MS - 50_000
+    first = order(1, "unconfirmed", at_ms=at_ms, both_ends_restarted=True)
+    for each in [first, order(1, at_ms=at_ms + jump_ms, opened=1 << 40)][::step]:
+        host.send(each)
     assert [(row.fulfilled, row.unconfirmed) for row in host.usage()] == [(1, 0)]
 
 

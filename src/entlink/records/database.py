@@ -25,8 +25,8 @@ class Table(NamedTuple):
     key_length: int
     """The first so many columns are the primary key."""
 
-    def names(self, count: int | None = None) -> str:
-        return ", ".join(list(self.columns)[:count])
+    def names(self, count: int | None = None, start: int = 0) -> str:
+        return ", ".join(list(self.columns)[start:][:count])
 
     def on_conflict(self, *, replaces: bool) -> str:
         rest = ", ".join(f"{c} = excluded.{c}" for c in list(self.columns)[self.key_length :])
@@ -86,8 +86,11 @@ class Database(ABC):
     def create(self, table: Table) -> None: ...
 
     @abstractmethod
-    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
-        """The rows whose primary keys begin with any of these, which have one length."""
+    def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
+        """The rows that have any of these keys, of one length, from the column `start` on.
+
+        An index must begin with those columns.
+        """
 
     @abstractmethod
     def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None: ...

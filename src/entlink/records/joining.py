@@ -8,12 +8,10 @@ from entlink.records import rows
 from entlink.records.database import Database, Values
 from entlink.records.rows import Row
 from entlink.records.tables import ORDERS
-from entlink.wire.usage import HOUR_MS
 
 Change = tuple[Row | None, Row]
 """A row before and after."""
 _ByKey = dict[tuple[object, ...], Row]
-_CLOCKS_DIFFER_MS = 120_000
 
 
 class Draft(NamedTuple):
@@ -34,30 +32,30 @@ class Draft(NamedTuple):
 
 
 def changes_from(db: Database, copies: list[Row]) -> list[Change]:
-    old = _stored(db, (row[:3] for row in copies))
+    old = named(db, (row[1:3] for row in copies))
     new: _ByKey = {}
     for row in copies:
         if before := new.get(key := row[:4]) or old.get(key):
             row = rows.joined(before, row)
         if row != before:
             new[key] = row
-    return _with_namesakes(db, old, new)
+    return _with_namesakes(old, new)
 
 
 def changes_of_phase(db: Database, phases: dict[tuple[object, ...], int]) -> list[Change]:
-    old = _stored(db, (key[:3] for key in phases))
-    return _with_namesakes(db, old, {k: rows.in_phase(old[k], p) for k, p in phases.items()})
+    old = named(db, (key[1:3] for key in phases))
+    return _with_namesakes(old, {k: rows.in_phase(old[k], p) for k, p in phases.items()})
 
 
-def _stored(db: Database, names: Iterable[Values]) -> _ByKey:
-    """The rows that have any of these hours, links and names."""
-    return {row[:4]: Row._make(row) for row in db.find(ORDERS, list(dict.fromkeys(names)))}
+def named(db: Database, names: Iterable[Values]) -> _ByKey:
+    """The rows with any of these links and names. Clocks can jump, so they may be of any hour."""
+    found = db.find(ORDERS, list(dict.fromkeys(names)), start=Row._fields.index("link"))
+    return {row[:4]: Row._make(row) for row in found}
 
 
-def _with_namesakes(db: Database, old: _ByKey, new: _ByKey) -> list[Change]:
+def _with_namesakes(old: _ByKey, new: _ByKey) -> list[Change]:
     """A row that gets further may supersede another of its request, or cease to be superseded."""
     moved = [row for key, row in new.items() if key not in old or old[key].progress != row.progress]
-    old |= _stored(db, ((hour, *row[1:3]) for row in moved for hour in _hours_near(row)))
     namesakes: dict[tuple[str, str], list[Row]] = defaultdict(list)
     for row in (old | new).values():
         namesakes[row[1:3]].append(row)
@@ -66,11 +64,3 @@ def _with_namesakes(db: Database, old: _ByKey, new: _ByKey) -> list[Change]:
             if row.superseded != (is_superseded := rows.is_superseded(row, group)):
                 new[row[:4]] = row._replace(superseded=int(is_superseded))
     return [(old.get(key), row) for key, row in new.items()]
-
-
-def _hours_near(row: Row) -> list[int]:
-    """The other hours that can have a row of the same request, which ends at its deadline."""
-    reach_ms = row.deadline_ms + (_CLOCKS_DIFFER_MS if row.admitted_ms else HOUR_MS)
-    at_ms = row.admitted_ms or row.hour * HOUR_MS
-    hours = range((at_ms - reach_ms) // HOUR_MS, (at_ms + reach_ms) // HOUR_MS + 1)
-    return [hour for hour in hours if hour != row.hour]

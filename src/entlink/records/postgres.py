@@ -11,7 +11,7 @@ from psycopg.conninfo import conninfo_to_dict
 from entlink.records.database import Database, StoreError, Table, Values, without_password
 
 _WRITERS_LOCK = int.from_bytes(b"entlink")
-_BYTES_AN_ORDER = 500
+_BYTES_AN_ORDER = 600
 """With its indexes. A table's own size says little, as it stays the same after pruning."""
 _PATIENCE: dict[str, Any] = {
     "connect_timeout": 5,
@@ -59,13 +59,13 @@ class Postgres(Database):
         key = f"PRIMARY KEY ({table.names(table.key_length)})"
         self.run(f"CREATE TABLE {table.name} ({columns}, {key})")
 
-    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
+    def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
         if not keys:
             return []
         length = len(keys[0])
-        arrays = ", ".join(f"?::{kind}[]" for kind in list(table.columns.values())[:length])
+        arrays = ", ".join(f"?::{kind}[]" for kind in list(table.columns.values())[start:][:length])
         columns = ", ".join(f"k{n}" for n in range(length))
-        same = f"({table.names(length)}) = ({columns})"
+        same = f"({table.names(length, start)}) = ({columns})"
         each = f"SELECT * FROM {table.name} WHERE {same} OFFSET 0"  # so that it uses the index
         sql = f"SELECT t.* FROM unnest({arrays}) k({columns}), LATERAL ({each}) t"
         return self.run(sql, *map(list, zip(*keys, strict=True)))

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from entlink.model.names import ends_of, origin_of
-from entlink.model.orders import MAX_DEADLINE_MS, Reason
+from entlink.model.orders import Reason
 from entlink.records import feed, rows, tables, upkeep
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
@@ -198,13 +198,13 @@ class Recorder:
         if isinstance(question, AskName):
             since_ms = now_s * 1000 - question.within_ms
             links = [link for link in self.store.known() if node in ends_of(link)]
-            named = self.store.named(question.name, links, (since_ms - MAX_DEADLINE_MS) // HOUR_MS)
+            named = self.store.named(question.name, links)
             last = {row.link: row for row in reversed(named)}.values()
             answer.found += [_copy(row) for row in last if _may_have_run(row, since_ms)]
         elif self._is_own(node, question.link):
             for order in question.orders:
                 hour = NO_HOUR if order.hour is None else order.hour
-                for row in self.store.named(order.name, [question.link], hour - 1):
+                for row in self.store.named(order.name, [question.link]):
                     if (row.hour, row.opened) == (hour, order.opened):
                         answer.found.append(_copy(row))
                     elif row.opened > order.opened and row.submitted == order.submitted is not None:

@@ -22,7 +22,6 @@ OPEN, LAPSED, FINISHED = range(3)
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
 """The first five are in the order of `Figures`."""
 _MAX_WAIT_US = 1 << 40
-_DEADLINE = Terms.__struct_fields__.index("deadline_ms")
 
 _encode = msgpack.Encoder().encode
 _decode_record = msgpack.Decoder(Record).decode
@@ -71,10 +70,6 @@ class Row(NamedTuple):
     @property
     def submitted(self) -> int | None:
         return _decode_request(self.request)[0]
-
-    @property
-    def deadline_ms(self) -> int:
-        return int(_decode_request(self.request)[2][_DEADLINE])
 
     @property
     def chance_and_terms(self) -> tuple[float, Terms]:

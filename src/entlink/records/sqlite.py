@@ -72,13 +72,13 @@ class Sqlite(Database):
         key = f"PRIMARY KEY ({table.names(table.key_length)})"
         self.run(f"CREATE TABLE {table.name} ({columns}, checksum int8, {key}) WITHOUT ROWID")
 
-    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
+    def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
         found = []
-        for start in range(0, len(keys), _KEYS_AT_ONCE):
-            some, length = keys[start : start + _KEYS_AT_ONCE], len(keys[0])
+        for first in range(0, len(keys), _KEYS_AT_ONCE):
+            some, length = keys[first : first + _KEYS_AT_ONCE], len(keys[0])
             wanted = f"(VALUES {', '.join([marks(length)] * len(some))})"
             columns = ", ".join(f"column{n + 1}" for n in range(length))
-            same = f"({table.names(length)}) = ({columns})"
+            same = f"({table.names(length, start)}) = ({columns})"
             sql = f"SELECT t.* FROM {wanted} CROSS JOIN {table.name} t WHERE {same}"
             found += self.run(sql, *chain.from_iterable(some))
         return self._checked(found)

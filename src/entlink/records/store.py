@@ -11,8 +11,8 @@ from entlink.model.names import origin_of
 from entlink.records import tables
 from entlink.records.coverage import RECALLED_MS, Known, widened
 from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
-from entlink.records.joining import Change, Draft, changes_from, changes_of_phase
-from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row, sealed
+from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
+from entlink.records.rows import LAPSED, OPEN, Row, sealed
 from entlink.records.sqlite import Sqlite
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
@@ -118,12 +118,9 @@ class Store:
     def days(self) -> list[int]:
         return [day for day, _ in self.db.select(tables.DAYS, "ORDER BY day")]
 
-    def named(self, name: str, links: Iterable[str], first_hour: int = NO_HOUR) -> list[Row]:
+    def named(self, name: str, links: Iterable[str]) -> list[Row]:
         """The newest first."""
-        days = (range(day * HOURS_A_DAY, (day + 1) * HOURS_A_DAY) for day in self.days())
-        hours = [hour for day in days for hour in day if hour >= first_hour or hour == NO_HOUR]
-        keys = [(hour, link, name) for link in links if origin_of(name) in link for hour in hours]
-        found = map(Row._make, self.db.find(ORDERS, keys))
+        found = named(self.db, ((link, name) for link in links if origin_of(name) in link)).values()
         return sorted(found, key=lambda row: (row.hour, row.admitted_ms, row.opened), reverse=True)
 
 

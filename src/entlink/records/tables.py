@@ -55,6 +55,7 @@ TABLES = ORDERS, NOTES, SUMS, STALE, DAYS, CURSORS, RUNS, COUNTS
 
 UNFINISHED = f"phase < {FINISHED}"
 INDEXES = {
+    "orders_by_name": "orders (link, name)",
     "orders_by_change": "orders (change)",
     "unfinished_orders": f"orders (link, phase, admitted_ms) WHERE {UNFINISHED}",
     "notes_by_change": f"notes (change) WHERE kind <> {KNOWN}",
