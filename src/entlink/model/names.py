@@ -7,8 +7,11 @@ from functools import lru_cache
 NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
 """Nodes and applications."""
 
-MAX_ORDER_ID = 64
-ORDER_ID_PATTERN = rf"^[A-Za-z0-9_.:~-]{{1,{MAX_ORDER_ID}}}\Z"
+MAX_ORDER_ID, MAX_MADE_UP_ID = 64, 160
+"""An ID that a client makes up can include its own name and a node's."""
+ORDER_ID_PATTERN = (
+    rf"^((?=[^~]*~)[A-Za-z0-9_.:~-]{{1,{MAX_MADE_UP_ID}}}|[A-Za-z0-9_.:-]{{1,{MAX_ORDER_ID}}})\Z"
+)
 CLIENT_PATTERN = rf"^[A-Za-z0-9_.:-]{{1,{MAX_ORDER_ID}}}\Z"
 MADE_UP = "~"
 """In an order's ID, it follows the name of the one client that can place that order."""

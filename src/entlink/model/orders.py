@@ -212,8 +212,12 @@ class Reason(StrEnum):
     UNMATCHED = "unmatched"
     NODE_UNREACHABLE = "node_unreachable"
     HISTORY_LOST = "history_lost"
-    # The nodes no longer have it, so a client cannot learn more. No record has this reason.
+    # The nodes lack it, so a client cannot learn more. No record has these reasons.
     FORGOTTEN = "forgotten"
+    IN_DOUBT = "in_doubt"
+
+
+REASONS_OF_ABSENCE = frozenset((Reason.FORGOTTEN, Reason.IN_DOUBT))
 
 
 class Cause(StrEnum):

@@ -26,6 +26,7 @@ _REASONS = {
     Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
     Reason.HISTORY_LOST: "both ends lost their record of its pairs",
     Reason.FORGOTTEN: "its client was away for longer than the nodes keep a finished order",
+    Reason.IN_DOUBT: "both ends crashed, and no disk can tell whether its ticket was used",
 }
 _CAUSES = {
     Cause.QUEUE: "the link had already promised too much of its time to other orders",

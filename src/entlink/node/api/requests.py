@@ -57,6 +57,8 @@ class Requests:
             client.Pong: self._pong,
             client.ShowToken: clients.take_token,
             client.Hurry: lambda *_: None,
+            client.Noted: lambda *_: None,
+            client.Retire: lambda connection, request, _: connection.send(client.Ok(request.ref)),
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,

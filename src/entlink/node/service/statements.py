@@ -15,7 +15,7 @@ from entlink.link.old_disks import has_periods_left
 from entlink.link.order import LinkOrder
 from entlink.model.limits import DEADLINE_SLACK_NS, MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
-from entlink.model.orders import Lost, Reason
+from entlink.model.orders import REASONS_OF_ABSENCE, Lost, Reason
 from entlink.model.refusals import GIVEN_UP
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
@@ -185,7 +185,7 @@ def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: in
     if reason in (Reason.DEADLINE, Reason.NODE_UNREACHABLE):
         return _is_at_deadline(order, holders_now, now)
     if record.both_ends_restarted:  # Old disks may have lost the nodes' own reason.
-        return reason is not Reason.FORGOTTEN
+        return reason not in REASONS_OF_ABSENCE
     if reason is Reason.UNMATCHED:
         return terms.round is not None
     if reason is Reason.HANDOVER_MISSED:

@@ -16,7 +16,7 @@ from entlink.model.limits import (
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
 )
-from entlink.model.orders import Reason
+from entlink.model.orders import REASONS_OF_ABSENCE, Reason
 from entlink.model.refusals import GIVEN_UP
 from entlink.model.time import NEVER, US
 from entlink.node.clients import Clients
@@ -78,7 +78,7 @@ class Verdicts:
     def keep_stray(self, connection: ClientConnection, said: client.Verdict) -> None:
         """The holder of an order that this end lacks will not be there to say so again."""
         end, book, who = self._end, self._end.book, said.client or connection.client
-        if said.outcome != "failed" or not said.reason or said.reason is Reason.FORGOTTEN:
+        if said.outcome != "failed" or not said.reason or said.reason in REASONS_OF_ABSENCE:
             return
         stray = StrayVerdict(said.order, who, said.opened, said.submitted, said.reason, book.epoch)
         news = stray_verdicts.unexpired((stray,), book.marks.forgotten_through)

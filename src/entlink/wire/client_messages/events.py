@@ -189,6 +189,22 @@ class Void(BaseEvent):
     """Those runs of `lost` of which the other application may have some pairs after all."""
 
 
+class Doubt(BaseEvent):
+    """Both ends have crashed, so these tickets may have had pairs that this receiver never got.
+
+    All such pairs are lost and in doubt. The event is repeated until it is `noted`.
+    """
+
+    peer: str
+    lane: str
+    """The names of its orders are this, a dot and a number from `first` to `last`."""
+    first: int
+    last: int
+    first_pair: str
+    """It also tells this notice from every other."""
+    last_pair: str
+
+
 class Complete(BaseEvent):
     """The holder may say `fulfilled`, once it has every pair before `through` in time.
 

@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from entlink.model.names import CLIENT_PATTERN, NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Reason, Terms
 from entlink.model.physics import Basis, X, Z
+from entlink.model.tickets import MAX_NUMBER
 from entlink.wire.program_messages import Operation
 from entlink.wire.queries import Cursor, Per
 
@@ -17,14 +18,16 @@ DEFAULT_BASES = (Z, X)
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 ClientId = Annotated[str, Meta(pattern=CLIENT_PATTERN)]
-OrderName = Annotated[str, Meta(max_length=200)]
+OrderName = Annotated[str, Meta(max_length=300)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
 Pattern = Annotated[
     str,
     Meta(pattern=r"^([A-Za-z0-9_/*-]{1,130}|([A-Za-z0-9_*-]{1,64}/){2}[A-Za-z0-9_.:~-]{1,64})\Z"),
 ]
-Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
+TicketNumber = Annotated[int, Meta(ge=1, le=MAX_NUMBER)]
+PairId = Annotated[str, Meta(max_length=200)]
+Landmark = tuple[Count, PairId]
 """A position, and the ID of its pair."""
 Lifeline = Annotated[str, Meta(max_length=100)]
 """A text by which another client can tell for sure that this one is gone."""
@@ -98,6 +101,8 @@ class Accept(_Question):
     """While it holds, the node keeps this client's unacknowledged pairs."""
     timed: bool = False
     """It also lets in orders with `start_ms` or `fresh`, such as the legs of groups."""
+    doubts: bool = False
+    """This client understands `doubt`."""
 
 
 class Order(_Request, omit_defaults=True):
@@ -227,6 +232,27 @@ class Verdict(_Request, omit_defaults=True):
     """A client that has closed, if this one only hands in its verdict."""
     said_at: Count = 0
     """With `client`: the `now` of that client's own `verdict`."""
+    terms: Terms | None = None
+    """Of a ticket that an earlier connection used. They restore its order, if it is in doubt."""
+
+
+class Retire(_Question):
+    """Every order of this lane is over, and every verdict is recorded. No other ticket was used.
+
+    Answered by `ok` once both disks have that.
+    """
+
+    peer: Name
+    lane: TicketNumber
+    last: TicketNumber
+    """The number of the last ticket that was used."""
+
+
+class Noted(_Request):
+    """The application has been told of this `doubt`. It has no answer."""
+
+    peer: Name
+    first_pair: PairId
 
 
 class Cancel(_Question, omit_defaults=True):
@@ -356,5 +382,5 @@ Request = (
     Hello | ShowToken | Pong
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage
+    | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage | Retire | Noted
 )  # fmt: skip

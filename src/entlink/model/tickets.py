@@ -1,0 +1,38 @@
+"""The IDs of tickets, and the orders that can use one. journal/tickets.md has the rules.
+
+A ticket's ID is `<client>~<peer>~<lane>.<number>`. Its client begins a *lane* for each peer and
+receiver, and numbers the lane's orders from 1.
+"""
+
+import re
+from typing import NamedTuple
+
+from entlink.model.names import MADE_UP
+from entlink.model.orders import Terms
+
+LONGEST_DEADLINE_MS = 1000
+MAX_NUMBER = 10**12 - 1
+"""Of a lane, and of a ticket."""
+_FORM = re.compile(r"([^~]+)~([^~]+)~([1-9][0-9]{0,11})\.([1-9][0-9]{0,11})")
+
+
+class TicketId(NamedTuple):
+    client: str
+    peer: str
+    lane: int
+    number: int
+
+
+def may_use_ticket(terms: Terms) -> bool:
+    return terms.deadline_ms <= LONGEST_DEADLINE_MS and not terms.is_resumable
+
+
+def lane_prefix(client: str, peer: str, lane: int) -> str:
+    """Each ID of the lane is this and a number."""
+    return f"{client}{MADE_UP}{peer}{MADE_UP}{lane}."
+
+
+def parse_ticket(order: str) -> TicketId | None:
+    """Takes an order's ID or its name. Each ticket has only one spelling."""
+    form = _FORM.fullmatch(order, order.rfind("/") + 1)
+    return TicketId(form[1], form[2], int(form[3]), int(form[4])) if form else None
