@@ -197,12 +197,14 @@ class Doubt(BaseEvent):
 
     peer: str
     lane: str
-    """The names of its orders are this, a dot and a number from `first` to `last`."""
+    """A ticket's name is this, a dot and its number."""
+    tickets: list[int]
+    prefix: str
+    seq: int
+    """With `prefix`, it names the first pair of ticket `first`, and so identifies the notice."""
     first: int
-    last: int
-    first_pair: str
-    """It also tells this notice from every other."""
-    last_pair: str
+    pairs: int
+    """Each ticket has so many pair IDs, which follow those of the ticket before it."""
 
 
 class Complete(BaseEvent):

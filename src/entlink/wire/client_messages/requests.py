@@ -234,6 +234,8 @@ class Verdict(_Request, omit_defaults=True):
     """With `client`: the `now` of that client's own `verdict`."""
     terms: Terms | None = None
     """Of a ticket that an earlier connection used. They restore its order, if it is in doubt."""
+    placed: Count = 0
+    """With `terms`: the order's `submitted`."""
 
 
 class Retire(_Question):
@@ -252,7 +254,8 @@ class Noted(_Request):
     """The application has been told of this `doubt`. It has no answer."""
 
     peer: Name
-    first_pair: PairId
+    prefix: PairId
+    seq: Count
 
 
 class Cancel(_Question, omit_defaults=True):
