@@ -20,7 +20,17 @@ JSON tools keep integers exact up to 2^53, which lasts for four million addition
 
 **With etcd,** a version arrives before its secrets. An application that the version dates after the host's export has no ID there yet. It owns nothing, the orders up to the node's highest ID are cancelled as its namesakes', and later ones are left alone.
 
-**Applications of 0.5.0** can have orders of several generations. Their secrets name no ID, and the node then reads `generations.json` and `removals/`, which nothing writes any more. Converting them in the first folder
-would have lost the removals that only a host had marked. Such a mark still stays behind if its node moves. That matters only for a name that 0.5.0 gave again while the node was silent, and only while the former's orders are kept.
+**Applications of 0.5.0** can have orders of several generations. Their secrets name no ID, and the node then reads `generations.json` and `removals/`. Converting them in the first folder
+would have lost the removals that only a host had marked. So a mark must go along when its node moves.
+
+| The move | How the mark gets there |
+|---|---|
+| `entlink move` of a running node | The node's report has it. The first folder keeps it, and exports it. |
+| A take-over | Each warden reports its folder's marks to etcd, and keeps the others' before it follows a version. |
+| Without etcd, by hand or of a silent node | It cannot. The first folder marks every earlier generation as a namesake's. |
+
+The last row costs an application whose tokens 0.5.0 replaced the orders from before that. We chose it over a leak, and it is what those two commands mean today.
+Applying it to every move would have been shorter, but would cancel such orders in a planned move too. Keeping the marks in the neighbours' histories would be exact in all three cases. It was not built, as it needs a stored type, and a node
+would have to withhold its applications' rows until a link had caught up.
 
 A seeded test copies any recent network file and secrets to a host, in any combination. It checks that each token reaches just the orders of its own application.

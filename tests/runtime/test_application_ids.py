@@ -1,6 +1,5 @@
 """A name that is added again is a stranger, and an application that is renewed keeps its orders."""
 
-import json
 import random
 import shutil
 
@@ -19,7 +18,7 @@ from entlink.runtime.setup import create_network
 from tests.runtime.test_setup import accepts
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import command
-from tests.support.open_bugs import fails_if
+from tests.support.hosts import as_0_5_0_left_it, edit_hosts, leave_mark
 
 HOST = "127.0.0.1"
 
@@ -178,16 +177,6 @@ def test_a_token_reaches_just_the_orders_of_its_own_application(layout, seed):
     assert all(inherits(one, other) == (n == m) for one, n in owners for other, m in owners)
 
 
-def as_0_5_0_left_it(layout, generations):
-    for node in "ab":
-        keyring = json.loads(layout.secrets(node).read_text())
-        del keyring["application_ids"], keyring["last_application_id"]
-        layout.secrets(node).write_text(json.dumps(keyring))
-    if generations:
-        table = {"version": 1, "last": 7, "nodes": {"b": {"alice": generations}}}
-        layout.generations.write_text(json.dumps(table))
-
-
 @pytest.mark.parametrize(
     ("generations", "marks", "owned"),
     [
@@ -201,8 +190,7 @@ def test_an_application_of_an_earlier_release_keeps_its_orders(layout, generatio
     as_0_5_0_left_it(layout, generations)
     host = export(layout)
     for mark in marks:
-        (host.directory / "removals/b").mkdir(parents=True)
-        (host.directory / "removals/b" / mark).touch()
+        leave_mark(host, mark)
     for words in ("app add carol", "app renew alice", *(f"rotate {phase}" for phase in Phase)):
         assert ((alice := start(host)).first_id, alice.id) == owned
         assert config_in(host).last_application_id >= (7 if generations else 0)
@@ -214,13 +202,11 @@ def test_an_application_of_an_earlier_release_keeps_its_orders(layout, generatio
     assert start(export(layout)).first_id > 2**31
 
 
-@fails_if("has_moved", "only the node's former host knows of the removal")
-def test_a_removal_that_one_host_of_0_5_0_marked_holds_wherever_the_node_runs(layout, has_moved):
+def test_a_node_that_moves_unasked_gives_no_application_a_former_generation(layout):
     as_0_5_0_left_it(layout, {"generation": 5})
-    host = export(layout)
-    (host.directory / "removals/b").mkdir(parents=True)
-    (host.directory / "removals/b/alice.4").touch()
-    assert start(export(layout, "new host") if has_moved else host).first_id == 4
+    leave_mark(export(layout), "alice.4")
+    edit_hosts(layout, {"b": "127.0.0.2"})
+    assert start(export_host(layout, "127.0.0.2", layout.directory.parent / "new")).first_id == 5
 
 
 def test_a_new_network_ignores_the_generations_of_a_former_one(layout):

@@ -12,13 +12,14 @@ from entlink.runtime.config.export import export_host
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
+from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.recorder.asking import asking_store
 from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import command
-from tests.support.hosts import edit_hosts
+from tests.support.hosts import as_0_5_0_left_it, edit_hosts, leave_mark
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
 
 OLD, OTHER, NEW = "127.0.0.2", "127.0.0.3", "127.0.0.4"
@@ -359,3 +360,14 @@ def test_a_node_moves_within_one_folder(cluster):
     await_link(cluster.layout, "b", "c")
     moved = json.loads(cluster.layout.network_file.read_text())["incarnations"]
     assert moved == {"b": 1, "station.0": 1}
+
+
+@pytest.mark.parametrize(("mark", "first"), [("alice.4", 4), ("bob.4", 2)])
+def test_an_application_of_0_5_0_has_the_same_orders_after_a_move(make_hosts, mark, first):
+    hosts = make_hosts(CHAIN, a=OTHER, b=OLD, c=OTHER)
+    as_0_5_0_left_it(hosts.first, {"generation": 5, "first": 2})
+    leave_mark(hosts.layout(OLD), mark)
+    hosts.reload(OLD)
+    await_link(hosts.first, "b", "c")
+    assert command(hosts.first, "move", "b", "--to", NEW) == 0
+    assert read_node_settings(hosts.export(NEW), "b").ids.by_name["alice"] == (first, 5)

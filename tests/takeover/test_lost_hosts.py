@@ -15,6 +15,7 @@ from entlink.runtime.parts import locks
 from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.hosts import as_0_5_0_left_it, leave_mark
 from tests.support.sites import SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
 
@@ -52,6 +53,20 @@ def test_a_key_order_outlives_the_host_of_either_end(make_site, host):
         site.lose(host)
     assert site.latest.parts_on(SPARE) == parts
     assert [state_of(site, node, earlier) for node in "ab"] == ["fulfilled"] * 2
+
+
+def test_a_removal_that_only_the_lost_host_had_marked_holds_after_a_take_over(make_site):
+    site = make_site()
+    site.running.pop(B).close()
+    as_0_5_0_left_it(site.first, {"generation": 5})
+    site.export(B, SPARE)
+    leave_mark(site.layout(B), "alice.4")
+    site.start(B)
+    site.await_reports(lambda report: report.removal_marks)
+    await_link(site.first, "a", "b")
+    site.lapse(B, what="resting")
+    site.lose(B)
+    assert site.report("b").first_generations == {"alice": 4}
 
 
 def test_a_lease_lapses_by_itself(make_site):

@@ -31,7 +31,7 @@ from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
 from entlink.runtime import leaving
-from entlink.runtime.config import changes, incarnations, placement
+from entlink.runtime.config import application_ids, changes, incarnations, placement
 from entlink.runtime.config.addresses import Endpoint, machine
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
@@ -79,7 +79,9 @@ def run(args: argparse.Namespace) -> int:
         if not args.force:
             _check_destinations(layout, network, hosts)
     readings = _ask_around(layout, network, hosts)
-    running = [node for node in hosts if isinstance(readings.get(node), Report)]
+    reports = {node: each for node in hosts if isinstance(each := readings.get(node), Report)}
+    application_ids.hear_nodes(layout, {n: each.first_generations for n, each in reports.items()})
+    running = [*reports]
     have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
     were_held = [node for node in hosts if node in readings and _is_held(readings[node])]
     moving = hosts.keys() & have_run

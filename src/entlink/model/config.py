@@ -66,6 +66,10 @@ class LinkEnd(Struct, frozen=True):
         return not self.peer_secrets
 
 
+ABOVE_GENERATIONS = 1 << 32
+"""An application from before 0.6.0 has IDs below this."""
+
+
 class ApplicationConfig(Struct, frozen=True):
     token_digests: tuple[bytes, ...]
     """SHA-256 of each token that is accepted."""

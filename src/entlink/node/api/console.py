@@ -4,7 +4,7 @@ import logging
 from functools import partial
 
 from entlink.link.host import Host
-from entlink.model.config import is_drained
+from entlink.model.config import ABOVE_GENERATIONS, is_drained
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.api.drain_wishes import DrainWishes, state_of
@@ -187,4 +187,9 @@ class Console:
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
             is_moving=self.drain_wishes.is_moving,
             wire_version=header.VERSION,
+            first_generations={
+                name: app.first_id
+                for name, app in self._clients.config.applications.items()
+                if 0 < app.first_id < ABOVE_GENERATIONS
+            },
         )

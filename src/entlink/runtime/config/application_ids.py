@@ -8,12 +8,13 @@ The applications that a network begins with have the ID 0. Later ones rise by ra
 that a node whose files are old can tell an application that is new from one that was removed.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct
 
+from entlink.model.config import ABOVE_GENERATIONS
 from entlink.runtime.config import files
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -21,9 +22,10 @@ from entlink.runtime.config.network import Count, Network
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
-_ABOVE_GENERATIONS = 1 << 32
 _STEP_BYTES = 4
 _ALL = 1 << 62
+_ASKED = "@asked"
+"""No application has this name. Its mark says that the folder has all of the node's marks."""
 
 
 class IdRange(NamedTuple):
@@ -40,7 +42,7 @@ class ApplicationIds(NamedTuple):
 
 
 def new_id(keyrings: Iterable[Keyring], random_bytes: Callable[[int], bytes]) -> int:
-    last = max([_ABOVE_GENERATIONS, *(each.last_application_id for each in keyrings)])
+    last = max([ABOVE_GENERATIONS, *(each.last_application_id for each in keyrings)])
     return last + 1 + int.from_bytes(random_bytes(_STEP_BYTES))
 
 
@@ -68,7 +70,11 @@ def in_version(
     return ApplicationIds(by_name, _ALL)
 
 
-# Release 0.5.0 gave each token a *generation* in place of an ID. Its files are only read.
+# Release 0.5.0 gave each token a *generation* in place of an ID. A name's earlier generations were
+# a namesake's if its removal took effect, and only a *mark* on the node's host may say so.
+
+Marks = dict[str, dict[str, int]]
+"""By node and application, its first generation."""
 
 
 class _Span(Struct):
@@ -81,17 +87,57 @@ class _Generations(files.Versioned):
     nodes: dict[str, Raw] = {}  # noqa: RUF012 (msgspec copies defaults)
 
 
+def unlisted_marks(layout: Layout, network: Network) -> Marks:
+    """Those of this folder that add to what every folder has."""
+    marks: Marks = {}
+    for node in network.nodes.keys() & layout.nodes_with_marks():
+        spans, apps = _spans(layout, node)[0], network.nodes[node].applications
+        for app, first in _marks(layout, node).items():
+            if app in apps and first > spans.get(app, _Span()).first:
+                marks.setdefault(node, {})[app] = first
+    return marks
+
+
+def add_marks(layout: Layout, marks: Marks) -> None:
+    paths = (layout.removal_mark(node, *mark) for node in marks for mark in marks[node].items())
+    files.write_all({path: b"" for path in paths if not exists(path)}, files.PRIVATE)
+
+
+def hear_nodes(layout: Layout, marks: Mapping[str, dict[str, int]]) -> None:
+    """Keep what nodes say before they move, so that the exports have it."""
+    if exists(layout.generations):
+        add_marks(layout, {node: firsts | {_ASKED: 0} for node, firsts in marks.items()})
+
+
+def close_unheard(layout: Layout, nodes: Iterable[str]) -> None:
+    """A node that moves unasked may leave a mark behind, so each earlier generation is given up."""
+    for node in nodes:
+        if _ASKED not in _marks(layout, node):
+            spans = _spans(layout, node)[0].items()
+            firsts = {app: span.generation for app, span in spans if span.first < span.generation}
+            add_marks(layout, {node: firsts})
+
+
 def _generations(layout: Layout, node: str, apps: Iterable[str]) -> ApplicationIds:
     """An application has those since the last removal of its name that this folder knows of."""
+    (spans, last), marks, by_name = _spans(layout, node), _marks(layout, node), {}
+    for app in apps:
+        span = spans.get(app, _Span())
+        first = max(span.first, marks.get(app, 0))
+        by_name[app] = IdRange(min(first, span.generation), span.generation)
+    return ApplicationIds(by_name, last)
+
+
+def _spans(layout: Layout, node: str) -> tuple[dict[str, _Span], int]:
+    """With the network's last generation."""
     path = layout.generations
     table = files.read(path, _Generations) if exists(path) else _Generations()
     try:
-        spans = msgspec.json.decode(table.nodes.get(node, b"{}"), type=dict[str, _Span])
+        return msgspec.json.decode(table.nodes.get(node, b"{}"), type=dict[str, _Span]), table.last
     except msgspec.DecodeError as error:
         raise NetworkError(f"{path}: entry {node!r}: {error}") from error
-    by_name, marks = {}, layout.removal_marks(node)
-    for app in apps:
-        span = spans.get(app, _Span())
-        first = max([span.first, *(int(mark.suffix[1:]) for mark in marks if mark.stem == app)])
-        by_name[app] = IdRange(min(first, span.generation), span.generation)
-    return ApplicationIds(by_name, table.last)
+
+
+def _marks(layout: Layout, node: str) -> dict[str, int]:
+    found = sorted((int(path.suffix[1:]), path.stem) for path in layout.removal_marks(node))
+    return {app: first for first, app in found}

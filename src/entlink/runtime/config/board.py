@@ -96,6 +96,8 @@ class HostReport(Struct, omit_defaults=True):
     """The missing hosts that do not answer its probes."""
     whole: dict[str, list[str]] = {}
     """By node, the missing hosts' links whose whole history its running process has."""
+    removal_marks: dict[str, dict[str, int]] = {}
+    """Those that 0.5.0 has left in only some folders. Every host keeps each, and passes it on."""
     trial: Trial | None = None
     trouble: str = ""
 

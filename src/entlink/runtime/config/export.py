@@ -70,7 +70,7 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
         private.append(layout.database_url)
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
-        private += filter(exists, credentials)
+        private += [*filter(exists, credentials), *layout.removal_marks(node)]
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
     copies |= {target.secrets(part): _secrets_of(layout, network, part) for part in parts}
     directory.mkdir(0o700, parents=True, exist_ok=True)

@@ -13,7 +13,7 @@ from msgspec import Struct
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
 from entlink.model.incarnations import Replaced
-from entlink.runtime.config import files
+from entlink.runtime.config import application_ids, files
 from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
@@ -65,6 +65,7 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
             stays[part] = stay
     stays = present_stays(network, network.incarnations.keys() & parts.keys()) | stays
     moved = [part for part in stays if machine(stays[part].host) != machine(parts[part].host)]
+    application_ids.close_unheard(layout, moved)
     former_hosts = sorted({*known.former_hosts, *(stays[part].host for part in moved)})
     numbers = dict(network.incarnations)
     for part, stay in stays.items():

@@ -107,6 +107,12 @@ class Layout:
         """With this and its marks, 0.5.0 told applications from removed ones of the same name."""
         return self.directory / "generations.json"
 
+    def nodes_with_marks(self) -> list[str]:
+        return [path.name for path in matching(self.directory / "removals", "*")]
+
+    def removal_mark(self, node: str, app: str, first: int) -> Path:
+        return self.directory / "removals" / node / f"{app}.{first}"
+
     def removal_marks(self, node: str) -> list[Path]:
         found = matching(self.directory / "removals" / node, "*")
         return [path for path in found if path.suffix[1:].isdecimal()]

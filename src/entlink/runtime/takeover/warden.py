@@ -11,6 +11,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
+from entlink.runtime.config import application_ids
 from entlink.runtime.config.addresses import LOOPBACK, Endpoint
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Notices, Version
 from entlink.runtime.config.etcd import EtcdDown
@@ -74,6 +75,7 @@ class Warden:
         self._upgrades = Upgrades(layout, host)
         self._room = Room(layout, host, self._custody.version)
         self._timers = Timers()
+        self._marks = application_ids.unlisted_marks(layout, self._network)
         self._lease = 0
         self._lapsed: set[str] = set()
         self._renewed_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
@@ -144,6 +146,7 @@ class Warden:
             last = notices.reports.get(self._host)
             recall.check_stop(self._network, self._host, last.run if last else None)
         try:
+            self._keep_marks(notices)
             self._follow(notices)
             self._watch_lapses(notices)
         finally:
@@ -173,6 +176,15 @@ class Warden:
                 if latest.data != own.data or not self._custody.is_confirmed:
                     self._adopt(latest)
                 self._fetched = latest.revision
+
+    def _keep_marks(self, notices: Notices) -> None:
+        """They must be here before any version that brings their node."""
+        for report in notices.reports.values():
+            for node, firsts in report.removal_marks.items():
+                had = self._marks.get(node, {})
+                if new := {app: at for app, at in firsts.items() if at > had.get(app, 0)}:
+                    application_ids.add_marks(self._layout, {node: new})
+                    self._marks[node] = had | new
 
     def _follow_keys(self) -> None:
         """A new lease signs this host's notices afresh."""
@@ -223,6 +235,7 @@ class Warden:
             missing=missing if witnesses.have_all_answered else [],
             silent=[host for host in missing if self._probes.has_been_silent(host)],
             whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole),
+            removal_marks=self._marks,
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )

@@ -153,3 +153,5 @@ class Report(BaseEvent):
     is_moving: bool = False
     """Whether it is drained until it has moved."""
     wire_version: int = UNSTATED_WIRE_VERSION
+    first_generations: dict[str, int] = {}
+    """Those of the applications from 0.5.0 that may have had a namesake."""
