@@ -1,6 +1,6 @@
-"""A run of the independent check that enforces every rule, also those that time the service.
+"""Two runs of the independent check that enforce every rule, also those that time the service.
 
-It needs cores that nothing else uses. `make long-run` starts it.
+They need cores that nothing else uses. `make long-run` starts them.
 """
 
 import gc
@@ -11,25 +11,40 @@ import pytest
 from checks.independent.checker import files
 from checks.independent.checker.verdict import judge
 from checks.independent.recorder import run
-from tests.test_independent_check import NEED_A_QUIET_MACHINE
+from tests.test_independent_check import NEED_A_QUIET_MACHINE, SO_DO_THESE_WITH_HEIRS
 
 FEWEST_CORES = 8
 FAULTS_S, FAULT_GAP_S, CALM_S = 120, 2, 100
 BY_CHANCE = "2.9", "5.2", "5.5", "5.19", "11.12"
 
+pytestmark = [
+    pytest.mark.timeout(900),
+    pytest.mark.skipif(
+        len(os.sched_getaffinity(0)) < FEWEST_CORES, reason="a run itself would fill these cores"
+    ),
+]
 
-@pytest.mark.timeout(900)
-@pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) < FEWEST_CORES, reason="the run itself would fill these cores"
-)
-def test_every_promise_holds_on_a_quiet_machine(tmp_path):
+
+def enforce(folder, timed_rules, **options):
     seed = int(os.environ.get("ENTLINK_LONG_RUN_SEED", "1"))
-    run.whole_network(tmp_path, seed, FAULTS_S, FAULT_GAP_S, calm_s=CALM_S, watch_host=True)
+    run.whole_network(folder, seed, FAULTS_S, FAULT_GAP_S, watch_host=True, **options)
     gc.disable()  # It would take most of the time.
-    print(findings := judge(files.read([tmp_path])))
-    assert not findings.broken, f"the records are in {tmp_path}"
+    print(findings := judge(files.read([folder])))
+    left_to_the_other_run = set(NEED_A_QUIET_MACHINE) - set(timed_rules)
+    broken = [check for check in findings.broken if check.split()[0] not in left_to_the_other_run]
+    assert not broken, f"the records are in {folder}"
 
     judged = {check.split()[0] for check in findings.passed + findings.undecided}
-    assert judged >= set(NEED_A_QUIET_MACHINE)
-    if unsettled := [check for check in +findings.undecided if check.split()[0] in BY_CHANCE]:
+    assert judged >= set(timed_rules)
+    by_chance = set(BY_CHANCE) & set(timed_rules)
+    if unsettled := [check for check in +findings.undecided if check.split()[0] in by_chance]:
         pytest.skip(f"other work or the host stalled these cores, and may explain {unsettled}")
+
+
+def test_every_promise_holds_on_a_quiet_machine(tmp_path):
+    enforce(tmp_path, NEED_A_QUIET_MACHINE, calm_s=CALM_S)
+
+
+def test_so_does_every_promise_to_heirs(tmp_path):
+    """Its applications crowd one link, so the other run judges their shares and chances."""
+    enforce(tmp_path, SO_DO_THESE_WITH_HEIRS, calm_s=10, link_count=1, heirs=True)
