@@ -2,12 +2,13 @@
 
 import os
 import shutil
+from random import Random
 
 import pytest
 
+from entlink.records import sums
 from entlink.records.database import StoreError
 from entlink.wire import queries
-from tests.support.open_bugs import fails_if
 from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
 
 DAY_MS = 24 * HOUR_MS
@@ -93,7 +94,7 @@ def test_time_that_was_pruned_before_a_span_covered_it_stays_a_gap(open_host, ne
     assert [row.state for row in host.usage("hour")] == ["incomplete", "complete"]
 
 
-@fails_if("is_pruned", "the sums of a pruned hour take no later news")
+@pytest.mark.parametrize("is_pruned", [False, True])
 def test_a_verdict_that_returns_with_old_disks_is_billed(open_host, is_pruned):
     host = open_host(max_bytes=1 if is_pruned else None, now_s=START_MS // 1000 + 5400)
     host.send(order(1), open=[order(2, "running", terms=MEASURED)])
@@ -102,6 +103,44 @@ def test_a_verdict_that_returns_with_old_disks_is_billed(open_host, is_pruned):
     host.send(order(2, terms=MEASURED))
     assert host.rows()[-1].billed
     assert [(row.fulfilled, row.state) for row in host.usage()] == [(2, "complete")]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_twins_that_prune_at_once_bill_late_news_as_one_that_keeps_all(open_host, new_place, seed):
+    rng, now_s, places = Random(seed), START_MS // 1000 + 5400, (new_place(), ":memory:")
+    whole, twins = open_host(now_s=now_s), [open_host(place, 1, now_s) for place in places]
+    first = [order(n, rng.choice(("fulfilled", "unconfirmed")), terms=MEASURED) for n in range(30)]
+    news = [
+        order(n, rng.choice(("fulfilled", "failed")), terms=MEASURED, pairs=500)
+        for n in range(30)
+        if first[n].verdict.state == "unconfirmed" and rng.random() < 0.8
+    ]
+    for host in whole, *twins:
+        host.send(*first)
+        host.vouch()
+    whole.send(*news)
+    late = [(host, copy) for host in twins for copy in news + rng.sample(first, 10)]
+    for host, copy in rng.sample(late, len(late)):
+        host.send(copy)
+        if rng.random() < 0.3:
+            host.keep_house()
+        if rng.random() < 0.3:
+            host.fill_from(twins[host is twins[0]], rng.randrange(1, 9), pages=2)
+        assert sum(row.fulfilled + row.failed + row.unconfirmed for row in host.usage()) == 30
+    for host in twins * 2:
+        host.fill_from(twins[host is twins[0]])
+        assert host.usage() == whole.usage()
+        assert host.ask(queries.GetLevels()) == whole.ask(queries.GetLevels())
+        host.keep_house()
+        assert host.rows() == []
+
+
+def test_a_pruned_hour_with_too_many_unconfirmed_orders_is_a_gap(open_host):
+    host = open_host(max_bytes=1, now_s=START_MS // 1000 + 5400)
+    host.send(*(order(n, "unconfirmed") for n in range(sums.MAX_APART + 1)))
+    host.vouch()
+    host.keep_house()
+    assert [(r.unconfirmed, r.state) for r in host.usage()] == [(sums.MAX_APART + 1, "incomplete")]
 
 
 def test_a_store_leaves_the_nodes_their_part_of_the_disk(open_host, tmp_path, monkeypatch):

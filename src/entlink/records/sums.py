@@ -12,7 +12,7 @@ from msgspec import msgpack
 from entlink.records import tables
 from entlink.records.database import Database, StoreError, marks
 from entlink.records.rows import GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
-from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET
+from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET, Entries
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
 from entlink.wire.usage import HOUR_S, HOURS_A_DAY, NOTHING, Amount, Figures
 
@@ -21,16 +21,23 @@ Account = tuple[str, str, int, str, int]
 Part = Literal["usage", "levels"]
 LONGEST_WAIT = "longest_us"
 """Of the counts for service levels, only this one is not added up."""
+Progress = list[int]
+"""How far on some rows are. Their news only ever makes it greater."""
+MAX_APART = 1000
+"""A link's pruned hour keeps the sums of so many orders apart from those of the others."""
 
+_OTHERS = -1
+_UNDECIDED = "running", "unconfirmed", "failed_or_refused"
 _BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
     " ".join(f"WHEN wait_us <= {edge * 1000} THEN '{edge}'" for edge in WAIT_EDGES_MS),
     WAIT_BUCKETS[-1],
 )
 _GROUPS = f"""
     SELECT {GROUPED}, {{}}, superseded = 0 AND outcome <> 'refused' {{}},
+        CASE WHEN opened IN {{}} THEN opened ELSE {_OTHERS} END,
         count(*), sum(seal - {SUMMED.replace(",", " -")}), max(wait_us),
         {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}
-    FROM orders WHERE hour = ? AND link = ? GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11
+    FROM orders WHERE hour = ? AND link = ? GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12
 """
 
 
@@ -83,24 +90,29 @@ def together(parts: Iterable[Sums]) -> Sums:
     )
 
 
-def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[list[int], Sums]:
-    """How far on the rows are, and their sums. Only the part `levels` needs the waits."""
-    sums, progress = Sums([], []), [0, 0, 0]
+def _of_rows(
+    db: Database, hour: int, link: str, part: Part, apart: list[int]
+) -> dict[int, tuple[Progress, Sums]]:
+    """The sums of each order with one of these stamps, and of `_OTHERS`. `usage` needs no waits."""
+    found = {_OTHERS: ([0] * 5, Sums([], []))}
     only, values = "", list[object]()
     if finished := _finished_in_sheet(db, hour, link):
         only = (
             f"AND NOT (admitted_ms = 0 AND counted IN (?, ?) AND opened IN {marks(len(finished))})"
         )
         values = [b"", tables.encode(NOTHING), *finished]
-    sql = _GROUPS.format(_BUCKET if part == "levels" else "CAST('' AS text)", only)
-    groups = db.run(sql, *values, hour, link)
-    db.check_ends(tables.ORDERS, (hour, link), sum(group[11] for group in groups))
+    waits = _BUCKET if part == "levels" else "CAST('' AS text)"
+    groups = db.run(_GROUPS.format(waits, only, marks(len(apart))), *values, *apart, hour, link)
+    db.check_ends(tables.ORDERS, (hour, link), sum(group[12] for group in groups))
     for group in groups:
-        account, (outcome, reason, counted, _, bucket, is_billed) = group[:5], group[5:11]
-        count, seals, longest_us = group[11:14]
-        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[14:]
+        account, (outcome, reason, counted, _, bucket, is_billed, stamp) = group[:5], group[5:12]
+        count, seals, longest_us = group[12:15]
+        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[15:]
         if seals != count * seal_of(group[:9]):
             raise StoreError(db.place, "some rows do not match their checksums", is_damage=True)
+        progress, sums = found.setdefault(stamp, ([0] * 5, Sums([], [])))
+        ended, decided = count * (outcome != "running"), count * (outcome not in _UNDECIDED)
+        progress[:] = map(add, progress, (count, ended, decided, pairs + lost, lost))
         if not is_billed or hour == NO_HOUR:
             continue
         orders = (count * (outcome == each) for each in OUTCOMES[:5])
@@ -113,8 +125,48 @@ def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
         if bucket:
             counts |= {f"wait:{bucket}": count, "waited_us": wait_us, LONGEST_WAIT: longest_us}
         sums.levels.append((account, counts))
-        progress = list(map(add, progress, (count, count * (outcome != "running"), pairs)))
-    return progress, sums
+    return found
+
+
+def _progress(found: dict[int, tuple[Progress, Sums]]) -> Progress:
+    return list(added([tuple(progress) for progress, _ in found.values()]))
+
+
+def _frozen(db: Database, hour: int, link: str) -> tuple[Entries, list[int]]:
+    """The hour's `FROZEN` note, and the stamps of the orders that it has apart."""
+    notes = db.find(tables.NOTES, [(FROZEN, hour, link)])
+    entries = tables.entries_of(notes[0][4]) if notes else {}
+    return entries, entries[_OTHERS][3] if entries else []
+
+
+def unsettled(db: Database, hour: int, link: str) -> list[int]:
+    """The stamps of the orders that still await news, but at most one more than `MAX_APART`."""
+    awaits = f"superseded = 0 AND (outcome IN {_UNDECIDED} OR pairs_in_doubt > 0)"
+    sql = f"SELECT opened FROM orders WHERE hour = ? AND link = ? AND {awaits} ORDER BY 1 LIMIT ?"
+    return [opened for (opened,) in db.run(sql, hour, link, MAX_APART + 1)]
+
+
+def to_freeze(db: Database, hour: int, link: str, stamps: list[int]) -> Entries:
+    """A `FROZEN` note of the rows. It has these orders apart, so that their news can count."""
+    _, earlier = _frozen(db, hour, link)
+    apart = [*dict.fromkeys(earlier + stamps)][:MAX_APART]
+    found = _of_rows(db, hour, link, "levels", apart)
+    entries = {stamp: [far, *together([sums]).packed()] for stamp, (far, sums) in found.items()}
+    return entries | {_OTHERS: [_progress(found), *entries[_OTHERS][1:], apart]}
+
+
+def _of_orders(db: Database, hour: int, link: str, part: Part) -> tuple[int, list[Sums]]:
+    """How many rows were read, and their sums or the frozen ones, whichever are further on."""
+    frozen, apart = _frozen(db, hour, link)
+    found = _of_rows(db, hour, link, part, apart)
+    progress = _progress(found)
+    sums = {stamp: each for stamp, (_, each) in found.items()}
+    if frozen and frozen[_OTHERS][0] > progress:  # Rows that came again are among the frozen.
+        sums[_OTHERS] = _unpacked(*frozen[_OTHERS][1:3])
+    for stamp in apart:
+        if stamp not in found or frozen[stamp][0] > found[stamp][0]:
+            sums[stamp] = _unpacked(*frozen[stamp][1:])
+    return progress[0], list(sums.values())
 
 
 def _finished_in_sheet(db: Database, hour: int, link: str) -> list[int]:
@@ -132,8 +184,8 @@ def _finished_in_sheet(db: Database, hour: int, link: str) -> list[int]:
 
 def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:
     """How many orders were read, and the sums with all notes."""
-    (progress, orders), noted = of_rows(db, hour, link, part), Sums([], [])
-    keys = [(kind, hour, link) for kind in (HOLDS, REFUSALS, SHEET, FROZEN)]
+    (count, orders), noted = _of_orders(db, hour, link, part), Sums([], [])
+    keys = [(kind, hour, link) for kind in (HOLDS, REFUSALS, SHEET)]
     for kind, *_, data, _ in db.find(tables.NOTES, keys):
         for key, value in tables.entries_of(data).items():
             if kind == HOLDS:
@@ -144,9 +196,10 @@ def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
             elif kind == SHEET and tuple(value[1]) != NOTHING:
                 node, _, app = key[0].partition("/")
                 noted.usage.append(((node, app, NOBODY, key[1], NOBODY), tuple(value[1])))
-            elif kind == FROZEN and value[0] > progress:  # Rows that came later may be among them.
-                orders = _unpacked(*value[1:])
-    return progress[0], Sums(orders.usage + noted.usage, orders.levels + noted.levels)
+    for each in orders:
+        noted.usage.extend(each.usage)
+        noted.levels.extend(each.levels)
+    return count, noted
 
 
 def noted_until(db: Database, kind: int, now_s: int) -> int:

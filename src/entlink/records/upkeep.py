@@ -89,13 +89,12 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
     db, link, pruned, steps = writer.db, "", 0, 0
     after = "SELECT link FROM orders WHERE hour = ? AND link > ? ORDER BY link LIMIT 1"
     while pruned < _ORDERS_A_STEP and steps < _HOURS_A_STEP and (link := db.one(after, hour, link)):
-        has_open_orders = hour in _hours_with_open_orders(writer, link)
-        if has_open_orders and spares_open:
+        unsettled = sums.unsettled(db, hour, link)
+        is_open = len(unsettled) > sums.MAX_APART or hour in _hours_with_open_orders(writer, link)
+        if is_open and spares_open:
             continue
-        progress, frozen = sums.of_rows(db, hour, link)
-        entry = {(): [progress, *sums.together([frozen]).packed()]}
-        writer.add_notes([((FROZEN, hour, link, ""), entry)])
-        writer.known([link])[link].note_pruned(hour, has_open_orders=has_open_orders)
+        writer.add_notes([((FROZEN, hour, link, ""), sums.to_freeze(db, hour, link, unsettled))])
+        writer.known([link])[link].note_pruned(hour, has_open_orders=is_open)
         pruned += db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link)
         db.run("DELETE FROM orders WHERE hour = ? AND link = ?", hour, link)
         steps += 1
