@@ -3,6 +3,7 @@
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from random import Random
 
@@ -13,7 +14,7 @@ from entlink.records.rows import FINISHED, row_of
 from entlink.wire import queries
 from entlink.wire.recording import HoldTotal, Totals
 from tests.support.postgres import LocalPostgres, need_postgres
-from tests.support.recording import HOUR, MEASURED, START_MS, order, span
+from tests.support.recording import HOUR, MEASURED, START_MS, Host, order, span
 
 
 def test_a_file_that_is_no_store_is_named_and_left_alone(open_host, tmp_path):
@@ -97,6 +98,35 @@ def test_a_flipped_bit_in_a_row_that_has_no_sum_yet_gives_no_wrong_bill(open_hos
         path.write_bytes(data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :])
         answer = open_host(path).ask(queries.GetUsage())
         assert answer == usage or getattr(answer, "is_damage", False)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_flipped_bit_in_a_pages_header_hides_no_row(open_host, tmp_path, seed):
+    whole, rng = open_host(tmp_path / "whole.db", now_s=START_MS // 1000 + 9000), Random(seed)
+    for hour in range(3):
+        holds = Totals(1, [HoldTotal("a:b", HOUR + hour, "a/alice", 0, "bob", 0, 8, 10**6)], [])
+        whole.send(*(order(hour * 3600 + n, "failed") for n in range(20)), notes=[holds])
+    whole.vouch()
+    whole.keep_house()
+    whole.close()
+    data, found = Path(whole.place).read_bytes(), queries.FindOrder("a/alice/order-7")
+    kinds = queries.GetUsage, queries.ListOrders, queries.FollowOrders, queries.GetChanges
+
+    def answers(path):
+        try:
+            with closing(Host(path, now_s=whole.now_s)) as host:
+                yield from map(host.ask, (found, *(kind() for kind in kinds)))
+                host.send(*(order(7200 + n, "unconfirmed") for n in range(20)))
+                yield host.ask(queries.GetUsage())
+        except StoreError:
+            return
+
+    right = list(answers(whole.place))
+    for at in rng.sample([at for at in range(4096, len(data)) if at % 4096 < 16], 150):
+        path = tmp_path / f"{at}.db"
+        path.write_bytes(data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :])
+        for answer, expected in zip(list(answers(path)), right, strict=False):
+            assert answer == expected or isinstance(answer, queries.Failure)
 
 
 @pytest.mark.parametrize(

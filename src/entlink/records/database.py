@@ -68,11 +68,21 @@ class Database(ABC):
         """Whole rows. `rest` follows the table's name."""
         return self.run(f"SELECT * FROM {table.name} {rest}", *values)
 
-    def check_ends(self, table: Table, key: Values, count: int) -> None:  # noqa: B027
-        """Raises if a damaged key is why only so many rows were found to begin with this one."""
+    def every(self, table: Table, where: str = "true", *values: object) -> list[Any]:
+        """All rows that meet a condition on the primary key, in its order."""
+        self.check_whole(table, where, *values)
+        return self.select(
+            table, f"WHERE {where} ORDER BY {table.names(table.key_length)}", *values
+        )
 
-    def layout(self, names: list[str]) -> int:
-        """A checksum of these definitions, if there are any and damage can change them."""
+    def check_whole(self, table: Table, where: str, *values: object, by: str = "") -> None:  # noqa: B027
+        """Raises if damage hides any rows in this range of the primary key, or of that index."""
+
+    def create_index(self, table: Table, by: str, definition: str) -> None:
+        self.run(f"CREATE INDEX {table.name}_by_{by} ON {table.name} {definition}")
+
+    def layout(self, tables: Sequence[Table]) -> int:
+        """A checksum of their definitions, if there are any and damage can change them."""
         return 0
 
     @abstractmethod
@@ -89,7 +99,7 @@ class Database(ABC):
     def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
         """The rows that have any of these keys, of one length, from the column `start` on.
 
-        An index must begin with those columns.
+        The index that is named after the last of those columns must begin with them.
         """
 
     @abstractmethod

@@ -16,6 +16,7 @@ from entlink.records.store import Store, Writer, decode_known
 from entlink.records.tables import KNOWN, Note
 from entlink.wire.queries import Changes, GetChanges
 
+BETWEEN = "change > ? AND change <= ?"
 _PAGE_BYTES = 2 << 20
 _decode_changes = msgpack.Decoder(tuple[list[Row], list[Note], list[Note]]).decode
 
@@ -25,8 +26,8 @@ class BadQuestion(Exception):
 
 
 def cursor(store: Store, *changes: int) -> str:
-    run = store.db.one("SELECT run FROM runs ORDER BY first_change DESC LIMIT 1")
-    return "-".join(map(str, (run or 0, *changes)))
+    runs = store.db.every(tables.RUNS)
+    return "-".join(map(str, (runs[-1][1] if runs else 0, *changes)))
 
 
 def position(store: Store, cursor: str, length: int = 1) -> list[int]:
@@ -37,7 +38,7 @@ def position(store: Store, cursor: str, length: int = 1) -> list[int]:
         raise BadQuestion(f"{cursor!r} is no cursor of a feed")
     run, *changes = map(int, cursor.split("-"))
     shared = store.counts()["changes"]
-    for first_change, each in store.db.select(tables.RUNS, "ORDER BY first_change DESC"):
+    for first_change, each in reversed(store.db.every(tables.RUNS)):
         if each == run:
             return [min(change, shared) for change in changes]
         shared = first_change - 1
@@ -57,8 +58,11 @@ def changes(store: Store, question: GetChanges) -> Changes:
             break
         size += len(each[-2])
     else:
+        db.check_whole(tables.NOTES, f"kind = {KNOWN}")
         spans = db.select(tables.NOTES, f"WHERE kind = {KNOWN} AND change > ?", spans_after)
         has_more, spans_after = False, through
+    db.check_whole(tables.ORDERS, BETWEEN, after, through, by="change")
+    db.check_whole(tables.NOTES, f"kind <> {KNOWN} AND {BETWEEN}", after, through, by="change")
     page = [[each for each in found if each[-1] <= through] for found in (rows, notes, spans)]
     return Changes(tables.encode(page), cursor(store, through, spans_after), has_more)
 

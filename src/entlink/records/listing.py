@@ -32,17 +32,22 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
     way, past, step = ("DESC", "<", -1) if is_reversed else ("ASC", ">", 1)
     hour, *last = place_of(question.after, _Place) or ((of.since, of.until - 1)[is_reversed], "")
     answer = OrdersAnswer([], feed.cursor(store, store.counts()["changes"]))
-    nearest = f"SELECT hour FROM orders WHERE hour {past}= ? ORDER BY hour {way} LIMIT 1"
+    nearest = f"WHERE hour {past}= ? ORDER BY hour {way} LIMIT 1"
     for _ in range(1 + _LINK_HOURS_A_PAGE // (1 + len(links))):
-        if (found_hour := db.one(nearest, hour)) is None or not of.since <= found_hour < of.until:
+        first = db.select(ORDERS, nearest, hour)
+        found_hour = first[0][0] if first else (of.until, of.since - 1)[is_reversed]
+        db.check_whole(ORDERS, f"hour {past}= ? AND ? {past} hour", hour, found_hour)
+        if not of.since <= found_hour < of.until:
             return answer
         last = last if found_hour == hour and last[0] else []
-        left = [link for link in links if not last or (link <= last[0], link >= last[0])[step > 0]]
+        left = [link for link in links if not last or _is_by(last[0], link, step)]
         room = question.limit - len(answer.rows)
         sql = f"WHERE hour = ? AND link IN {marks(len(left))} AND {wanted}"
         sql += f" AND (link, opened, name) {past} (?, ?, ?)" if last else ""
         sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {room}"
         rows = list(map(Row._make, db.select(ORDERS, sql, found_hour, *left, *values, *last)))
+        read = left if len(rows) < room else [k for k in left if _is_by(k, rows[-1].link, step)]
+        db.check_whole(ORDERS, f"hour = ? AND link IN {marks(len(read))}", found_hour, *read)
         answer.rows += map(_shown, rows)
         if len(answer.rows) == question.limit:
             answer.next = bookmark(found_hour, rows[-1].link, rows[-1].opened, rows[-1].name)
@@ -53,16 +58,22 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
     return answer
 
 
+def _is_by(link: str, other: str, step: int) -> bool:
+    """Whether a list in this direction has reached the link by the time that it has the other."""
+    return link <= other if step > 0 else link >= other
+
+
 def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
     of, (after,) = question.of, feed.position(store, question.after)
     head, (wanted, values) = store.counts()["changes"], condition(of, question.outcomes)
     last = "SELECT change FROM orders WHERE change > ? ORDER BY change LIMIT 1 OFFSET ?"
     through = store.db.one(last, after, _CHANGES_A_PAGE - 1) or head
-    later = f"SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT {through}"
+    later = f"SELECT * FROM orders WHERE {feed.BETWEEN} ORDER BY change LIMIT {through}"
     window = ORDERS._replace(name=f"({later}) later")  # so that it goes by the index of changes
     sql = f"WHERE {wanted} ORDER BY change LIMIT {question.limit}"
     rows = list(map(Row._make, store.db.select(window, sql, after, through, *values)))
     through = rows[-1].change if len(rows) == question.limit else through
+    store.db.check_whole(ORDERS, feed.BETWEEN, after, through, by="change")
     links, cursor = set(links_in(of, {row.link for row in rows})), feed.cursor(store, through)
     shown = [_shown(row) for row in rows if row.link in links]
     return OrdersAnswer(shown, cursor, cursor if through < head else None)
@@ -102,6 +113,7 @@ def failed(store: Store, of: Selection, link: str, group: queries.Setbacks) -> l
     kind = "outcome IN ('failed', 'failed_or_refused') AND reason = ? AND superseded = 0"
     sql = f"{own} AND {kind} ORDER BY opened DESC LIMIT {RECENT_REFUSALS}"
     for hour in reversed(range(group.last_hour, min(of.until, (day + 1) * HOURS_A_DAY))):
+        store.db.check_whole(ORDERS, "hour = ? AND link = ?", hour, link)
         rows = store.db.select(
             ORDERS, sql, hour, link, f"{flow}/", f"{flow}0", str(group.reason or "")
         )

@@ -1,12 +1,14 @@
 """A store in one file, or in memory.
 
 SQLite notices only damage to its own structures, so each row has a checksum as its last column.
+Even that damage can hide rows from a query. So each index has a *mirror*, which is read as well.
 """
 
 import os
 import shutil
 import sqlite3
 import zlib
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing
 from itertools import chain
@@ -36,6 +38,8 @@ _GARBLED = "Could not decode to UTF-8", "unsupported file format"
 _CHECKED_AT_ONCE = 500
 _CHECKED_WHOLE_BYTES = 1 << 30
 """The log of writes cannot be emptied during a read, so a larger file is only read in parts."""
+_IN_MIRROR = "checksum >= 0"
+"""Every row meets this. No other query says so, and therefore none goes by a mirror."""
 
 _encode = msgpack.Encoder().encode
 
@@ -63,14 +67,25 @@ class Sqlite(Database):
     def has(self, table: Table) -> bool:
         return bool(self.run("SELECT 1 FROM sqlite_master WHERE name = ?", table.name))
 
-    def layout(self, names: list[str]) -> int:
-        sql = f"SELECT sql FROM sqlite_master WHERE name IN {marks(len(names))} ORDER BY name"
-        return zlib.crc32(b"".join(map(_encode, self.run(sql, *names))))
+    def layout(self, tables: Sequence[Table]) -> int:
+        sql = f"SELECT sql FROM sqlite_master WHERE tbl_name IN {marks(len(tables))} ORDER BY name"
+        return zlib.crc32(b"".join(map(_encode, self.run(sql, *(each.name for each in tables)))))
 
     def create(self, table: Table) -> None:
         columns = ", ".join(f"{c} {t.replace('bytea', 'blob')}" for c, t in table.columns.items())
-        key = f"PRIMARY KEY ({table.names(table.key_length)})"
-        self.run(f"CREATE TABLE {table.name} ({columns}, checksum int8, {key}) WITHOUT ROWID")
+        key = f"({table.names(table.key_length)})"
+        columns += f", checksum int8, PRIMARY KEY {key}"
+        self.run(f"CREATE TABLE {table.name} ({columns}) WITHOUT ROWID")
+        self._create_mirror(table, "", key)
+
+    def create_index(self, table: Table, by: str, definition: str) -> None:
+        super().create_index(table, by, definition)
+        self._create_mirror(table, by, definition)
+
+    def _create_mirror(self, table: Table, by: str, definition: str) -> None:
+        columns, _, only = definition.partition(")")
+        mirrored = f"{columns}, checksum) {only + ' AND' if only else 'WHERE'} {_IN_MIRROR}"
+        self.run(f"CREATE INDEX {_trees(table, by)[1]} ON {table.name} {mirrored}")
 
     def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
         found = []
@@ -79,19 +94,28 @@ class Sqlite(Database):
             wanted = f"(VALUES {', '.join([marks(length)] * len(some))})"
             columns = ", ".join(f"column{n + 1}" for n in range(length))
             same = f"({table.names(length, start)}) = ({columns})"
-            sql = f"SELECT t.* FROM {wanted} CROSS JOIN {table.name} t WHERE {same}"
-            found += self.run(sql, *chain.from_iterable(some))
-        return self._checked(found)
+            source = f"FROM {wanted} CROSS JOIN {table.name} t INDEXED BY {{}} WHERE {same}"
+            tree, mirror = _trees(table, table.names(1, start + length - 1) if start else "")
+            values = list(chain.from_iterable(some))
+            rows = self.run(f"SELECT t.* {source.format(tree)}", *values)
+            mirrored = self.run(
+                f"SELECT checksum {source.format(mirror)} AND {_IN_MIRROR}", *values
+            )
+            found += self._checked(rows)
+            self._compare(Counter(row[-1:] for row in rows), Counter(mirrored))
+        return found
 
     def select(self, table: Table, rest: str = "", *values: object) -> list[Any]:
         return self._checked(super().select(table, rest, *values))
 
-    def check_ends(self, table: Table, key: Values, count: int) -> None:
-        columns, given = list(table.columns)[: table.key_length], marks(len(key))
-        start, backwards = f"WHERE ({table.names(len(key))})", " DESC, ".join(columns)
-        self.select(table, f"{start} < {given} ORDER BY {backwards} DESC LIMIT 1", *key)
-        forwards = f"ORDER BY {', '.join(columns)} LIMIT 1 OFFSET {count}"
-        self.select(table, f"{start} >= {given} {forwards}", *key)
+    def check_whole(self, table: Table, where: str, *values: object, by: str = "") -> None:
+        sql = f"SELECT count(*), sum(checksum) FROM {table.name} INDEXED BY {{}} WHERE {where}"
+        tree, mirror = map(sql.format, _trees(table, by))
+        self._compare(*self.run(f"{tree} UNION ALL {mirror} AND {_IN_MIRROR}", *values, *values))
+
+    def _compare(self, found: object, mirrored: object) -> None:
+        if found != mirrored:
+            raise StoreError(self.place, "an index and its mirror have other rows", is_damage=True)
 
     def _checked(self, found: list[Any]) -> list[Any]:
         rows = [row[:-1] for row in found]
@@ -128,7 +152,10 @@ class Sqlite(Database):
             with self.named_errors():
                 rows = self.select(table, page)
                 while len(rows) == _CHECKED_AT_ONCE:
-                    rows = self.select(table, f"WHERE {later} {page}", *rows[-1][:length])
+                    last = rows[-1][:length]
+                    if rows := self.select(table, f"WHERE {later} {page}", *last):
+                        read = f"{later} AND ({key}) <= {marks(length)}"
+                        self.check_whole(table, read, *last, *rows[-1][:length])
 
     def close(self) -> None:
         self._db.close()
@@ -153,3 +180,9 @@ class Sqlite(Database):
         if code in _DAMAGE or is_garbled or isinstance(error, _UNREADABLE):
             return StoreError(self.place, error, is_damage=True)
         return StoreError(self.place, error) if isinstance(error, sqlite3.Error | OSError) else None
+
+
+def _trees(table: Table, by: str) -> tuple[str, str]:
+    """The names of the primary key or of another index, and of its mirror."""
+    tree = f"{table.name}_by_{by}" if by else f"sqlite_autoindex_{table.name}_1"
+    return tree, f"{table.name}_{by or 'key'}_mirror"

@@ -55,21 +55,21 @@ class Store:
         return store
 
     def _prepare(self) -> None:
-        db, names = self.db, [*(table.name for table in tables.TABLES), *tables.INDEXES]
+        db, every = self.db, tables.TABLES
         with db.transaction(writes=False):
             is_new = not db.has(tables.COUNTS)
         with db.transaction(writes=is_new):
-            if not db.has(tables.COUNTS) and not db.layout(names):
-                for table in tables.TABLES:
+            if not db.has(tables.COUNTS) and not db.layout(every):
+                for table in every:
                     db.create(table)
-                for name, definition in tables.INDEXES.items():
-                    db.run(f"CREATE INDEX {name} ON {definition}")
-                db.put(tables.COUNTS, [("version", tables.VERSION), ("layout", db.layout(names))])
+                for index in tables.INDEXES:
+                    db.create_index(*index)
+                db.put(tables.COUNTS, [("version", tables.VERSION), ("layout", db.layout(every))])
             counts = self.counts() if db.has(tables.COUNTS) else Counter()
             if counts["version"] > tables.VERSION:
                 known = f"this release knows only format {tables.VERSION}"
                 raise StoreError(db.place, f"it has format {counts['version']}, and {known}")
-            if counts["layout"] != db.layout(names):
+            if counts["layout"] != db.layout(every):
                 raise StoreError(db.place, "its tables are not those of a store", is_damage=True)
 
     def close(self) -> None:
@@ -108,15 +108,15 @@ class Store:
     # These need a transaction.
 
     def counts(self) -> Counter[str]:
-        return Counter(dict(self.db.select(tables.COUNTS)))
+        return Counter(dict(self.db.every(tables.COUNTS)))
 
     def known(self) -> dict[str, Known]:
         """By link. The refusals that named no neighbour have the link `NODE:`."""
-        found = map(Note._make, self.db.select(NOTES, f"WHERE kind = {KNOWN}"))
+        found = map(Note._make, self.db.every(NOTES, f"kind = {KNOWN}"))
         return {note.link: decode_known(note.data) for note in found}
 
     def days(self) -> list[int]:
-        return [day for day, _ in self.db.select(tables.DAYS, "ORDER BY day")]
+        return [day for day, _ in self.db.every(tables.DAYS)]
 
     def named(self, name: str, links: Iterable[str]) -> list[Row]:
         """The newest first."""
@@ -183,7 +183,8 @@ class Writer:
         self._put(NOTES, [(*key, tables.encode(entries), 0) for key, entries in changed.items()])
 
     def finish(self) -> None:
-        self._note_lapses()
+        if self._known:
+            self._note_lapses()
         remembered = self._memory.known
         now = {link: (tables.encode(known), known) for link, known in self._known.items()}
         changed = ((link, data) for link, (data, _) in now.items() if data != remembered[link][0])
@@ -199,8 +200,10 @@ class Writer:
         """An order that had lapsed is open again if a later span lists it."""
         links = list(self._known)
         phases: dict[tuple[object, ...], int] = {}
-        sql = f"SELECT {ORDERS.names(4)}, admitted_ms, phase FROM orders WHERE {tables.UNFINISHED}"
-        found = self.db.run(f"{sql} AND link IN {marks(len(links))}", *links) if links else []
+        where = f"{tables.UNFINISHED} AND link IN {marks(len(links))}"
+        sql = f"SELECT {ORDERS.names(4)}, admitted_ms, phase FROM orders WHERE {where}"
+        self.db.check_whole(ORDERS, where, *links, by="phase")
+        found = self.db.run(sql, *links)
         for hour, link, name, opened, admitted_ms, phase in sorted(found):
             has_lapsed = self._known[link].has_lapsed(opened, admitted_ms)
             if has_lapsed != (phase == LAPSED):

@@ -63,8 +63,8 @@ def _unpacked(usage: bytes, levels: bytes, only: Part | None = None) -> Sums:
 
 def _stored(db: Database, link: str, hours: int, first: int, end: int) -> list[Any]:
     """The first hour and the two parts of each period of this length."""
-    sql = "WHERE link = ? AND hours = ? AND hour >= ? AND hour < ?"
-    return [row[2:] for row in db.select(tables.SUMS, sql, link, hours, first, end)]
+    sql = "link = ? AND hours = ? AND hour >= ? AND hour < ?"
+    return [row[2:] for row in db.every(tables.SUMS, sql, link, hours, first, end)]
 
 
 def added(amounts: list[Amount]) -> Amount:
@@ -103,7 +103,7 @@ def _of_rows(
         values = [b"", tables.encode(NOTHING), *finished]
     waits = _BUCKET if part == "levels" else "CAST('' AS text)"
     groups = db.run(_GROUPS.format(waits, only, marks(len(apart))), *values, *apart, hour, link)
-    db.check_ends(tables.ORDERS, (hour, link), sum(group[12] for group in groups))
+    db.check_whole(tables.ORDERS, "hour = ? AND link = ?", hour, link)
     for group in groups:
         account, (outcome, reason, counted, _, bucket, is_billed, stamp) = group[:5], group[5:12]
         count, seals, longest_us = group[12:15]
@@ -205,14 +205,15 @@ def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
 def noted_until(db: Database, kind: int, now_s: int) -> int:
     """The hour after the last that has such a note, unless a wrong clock has dated that ahead."""
     last = "SELECT hour + 1 FROM notes WHERE kind = ? AND hour <= ? ORDER BY hour DESC LIMIT 1"
-    return db.one(last, kind, now_s // HOUR_S) or NO_HOUR
+    until: int = db.one(last, kind, now_s // HOUR_S) or NO_HOUR
+    db.check_whole(tables.NOTES, "kind = ? AND hour >= ?", kind, until - 1)
+    return until
 
 
 def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
     """By link: those of which the stored sums may lack something."""
     stale = defaultdict(list)
-    sql = "WHERE hour >= ? AND hour < ?"
-    for hour, link, _ in db.select(tables.STALE, sql, hours.start, hours.stop):
+    for hour, link, _ in db.every(tables.STALE, "hour >= ? AND hour < ?", hours.start, hours.stop):
         stale[link].append(hour)
     return stale
 

@@ -17,7 +17,8 @@ KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN = range(6)
     REFUSALS  by process: (requester's account, label) -> count
     REFUSED   by day and requester: (ID, label, time, name) -> a `RefusedOrder`, only the newest
     SHEET     an old release's usage: (requester, receiver, part) -> (version, amount)
-    FROZEN    the sums of pruned rows: () -> (how far on they were, `Sums`)
+    FROZEN    the sums of pruned rows: an unsettled order's stamp -> (how far on it was, `Sums`),
+              and -1 -> (how far on all were, the others' `Sums`, those stamps)
 """
 
 
@@ -54,9 +55,9 @@ COUNTS = _table("entlink_counts", 1, what=str, number=int)
 TABLES = ORDERS, NOTES, SUMS, STALE, DAYS, CURSORS, RUNS, COUNTS
 
 UNFINISHED = f"phase < {FINISHED}"
-INDEXES = {
-    "orders_by_name": "orders (link, name)",
-    "orders_by_change": "orders (change)",
-    "unfinished_orders": f"orders (link, phase, admitted_ms) WHERE {UNFINISHED}",
-    "notes_by_change": f"notes (change) WHERE kind <> {KNOWN}",
-}
+INDEXES = (
+    (ORDERS, "name", "(link, name)"),
+    (ORDERS, "change", "(change)"),
+    (ORDERS, "phase", f"(link, phase, admitted_ms) WHERE {UNFINISHED}"),
+    (NOTES, "change", f"(change) WHERE kind <> {KNOWN}"),
+)

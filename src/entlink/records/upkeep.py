@@ -57,7 +57,7 @@ def _old_days(writer: Writer, kept: int, now_s: int) -> list[int]:
 
     So neither a wrong day from a node nor a wrong clock here can make a good day old.
     """
-    days = writer.db.select(tables.DAYS, "ORDER BY day")
+    days = writer.db.every(tables.DAYS)
     return [day for day, seen_s in days[: -kept - 1] if now_s - seen_s > (kept + 1) * DAY_S]
 
 
