@@ -61,6 +61,9 @@ Three things were wrong in a first draft.
 Adding each change to the sums would keep them current, and make the running hour as quick as any other. We compute them from the rows instead, because pruning then needs no special state.
 A pruned hour's sums become a note, and the hour counts the note or its rows, whichever is further on. So a row that comes again after pruning is never billed twice, and a twin's frozen sums can be taken at any time.
 
+At first an hour had one frozen sum. A verdict that came after the pruning was then listed as billed, while the sum kept its order `unconfirmed`. Leaving such rows in their table would make each round of upkeep visit them again,
+and a twin's note could leave out a row that this store had pruned. So the note itself has the sums of each unsettled order apart, and the same rule of whichever is further on holds for each. The limit of 1,000 bounds the note.
+
 The price is that a question computes the running hour anew. With 800,000 orders in it, that took 2.1 to 2.3 s on SQLite and 3.5 to 5.3 s on PostgreSQL. The metro has 1.8 million by the end of an hour.
 Questions do not save what they compute. They would need the writers' lock, and a span could slip in between the saving and the reading.
 
@@ -78,8 +81,22 @@ Each row now has a CRC, and so have the tables' definitions, as flipping bits sh
 Of 60,000 single flips in a small store, each was then found or changed no answer, and none put a wrong row into the twin.
 Sums are computed in SQL, which cannot compute that checksum. At first we accepted that until the daily check. But of 1,500 flipped bits in a file of 60 rows with no stored sum, 230 gave a wrong bill, and 8 an exception.
 Reading the rows in Python would about treble the cost of a running hour. So each row also has a *seal*: a CRC of the columns that it is grouped by, plus the columns that are added up. SQL adds the seals with the figures,
-and Python checks one CRC for each group. A damaged key ends a scan early and shows in no seal, so the row before the scan and the row that ended it are read with their checksums.
-Of 1,500 flips, one then gave a wrong bill, with orders missing. Summing 100,000 rows took 0.23 s in place of 0.18 s, in one run each.
+and Python checks one CRC for each group. Summing 100,000 rows took 0.23 s in place of 0.18 s, in one run each.
+
+No checksum of a row shows that a row is missing. We first read the rows on either side of a scan, and one flip in 1,500 still gave a wrong bill. Flips in the pages' headers do that far more often, as they change a count of cells or a pointer.
+Each index now has a *mirror*, with the same columns and the row's checksum. A question compares the count and the sum of the checksums in both, for the range that it has read.
+
+| Of 8,000 flips, half of them in headers | Before | With mirrors, of 23,000 |
+|---|---|---|
+| A wrong bill | 70 | 0 |
+| A wrong bill after some orders came again | 144 | 0 |
+| Rows missing from the twin's feed | 1,143 | 0 |
+| Rows missing from a whole list | 482 | 0 |
+| A wrong list of recent failures; now only the damaged row can be missing | 75 | 26 |
+
+A row then takes 720 bytes in place of 480, a recorder stores 13,100 orders a second in place of 15,600, and two twins take 0.19 cores in place of 0.16, side by side in one run each.
+A checksum for each page would cost less, but needs a file system layer that Python's `sqlite3` cannot load, and SQLite's log would stay unguarded. Counts for each link's hour would be smaller too, but guard neither the feed nor a search by name.
+SQLite's planner at first answered some questions through a mirror, where it skips an entry whose row it cannot find. A mirror is therefore a partial index with a condition that only the comparison states.
 
 ## Speed
 
