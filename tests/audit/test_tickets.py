@@ -5,7 +5,7 @@ from msgspec import structs
 
 from entlink.lab.audit import records as r
 from entlink.lab.audit.evidence.links import MS, SECOND
-from tests.support.histories import NEXT_PREFIX, SENSING
+from tests.support.histories import NEXT_PREFIX, PREFIX, SENSING
 
 USED, UNUSED = "a/x/c1~b~1.1", "a/x/c1~b~1.2"
 CRASHES = {
@@ -115,3 +115,87 @@ def test_a_ticket_gets_no_second_set(run):
     run.store(SECOND + 100 * MS, USED, 2, NEXT_PREFIX)
     run.end(SECOND + 101 * MS, USED)
     assert "second_order" in run.found()
+
+
+def notify(run, *names, at_s=4, node="b", app="x", span=(1, 256)):
+    pairs = tuple(f"{PREFIX}{seq:012x}" for seq in span)
+    notice = r.TicketsInDoubt(at_s * SECOND, node, app, "a", dict.fromkeys(names, pairs))
+    run.history.append(notice)
+
+
+def hand_over_at_one_end(run, node, crashes="both"):
+    """The other application hears nothing of the order's pairs, and the order fails."""
+    fulfil(run, crashes)
+    run.drop(r.Stored, "b" if node == "a" else "a")
+    for end in "ab":
+        run.change(r.Outcome, end, state="failed", reason="deadline")
+
+
+def void(run, node):
+    pairs = (f"{PREFIX}{seq:012x}" for seq in (1, 2))
+    run.history.append(r.Void(4 * SECOND, node, "x", USED, *pairs, True))
+
+
+@pytest.mark.parametrize("crashes", CRASHES)
+def test_only_a_double_crash_excuses_a_notice(run, crashes):
+    fulfil(run, crashes)
+    notify(run, USED, UNUSED, at_s=10)
+    assert run.found() == (set() if crashes in DOUBLE else {"needless_doubt"})
+
+
+@pytest.mark.parametrize("clients", [1, 2])
+def test_a_client_shows_a_notice_once(run, clients):
+    fulfil(run, "both")
+    run.history += [r.Started(0, "b", "x")] * clients
+    notify(run, UNUSED)
+    notify(run, UNUSED, at_s=5)
+    assert run.found() == ({"repeated_notice"} if clients == 1 else set())
+
+
+@pytest.mark.parametrize(("name", "app"), [(USED, "y"), ("a/x/c1~c~1.2", "x"), ("a/x/7", "x")])
+def test_a_notice_goes_only_to_its_books_receiver(run, name, app):
+    fulfil(run, "both")
+    notify(run, name, app=app)
+    assert run.found() == {"wrong_application"}
+
+
+@pytest.mark.parametrize(
+    ("name", "span", "found"),
+    [
+        (USED, (1, 256), set()),
+        (USED, (2, 256), {"unreported_pair"}),
+        (UNUSED, (1, 256), {"unreported_pair"}),
+    ],
+)
+def test_a_notice_reports_only_its_tickets_own_pairs(run, name, span, found):
+    hand_over_at_one_end(run, "a")
+    void(run, "a")
+    notify(run, name, span=span)
+    assert run.found() == found
+
+
+def test_the_requester_hears_that_the_pairs_of_a_notice_are_void(run):
+    hand_over_at_one_end(run, "a")
+    notify(run, USED)
+    assert run.found() == {"void_not_told"}
+
+
+@pytest.mark.parametrize("is_notified", [False, True])
+def test_a_notice_voids_the_pairs_that_only_the_receiver_has(run, is_notified):
+    hand_over_at_one_end(run, "b")
+    run.history.append(r.Lost(4 * SECOND, "a", "x", USED, PREFIX, [1, 2], bytes([1, 2]), True))
+    if is_notified:
+        notify(run, USED)
+    assert run.found() == (set() if is_notified else {"void_not_told"})
+
+
+@pytest.mark.parametrize("crashes", CRASHES)
+@pytest.mark.parametrize("name", [USED, "a/x/c1~1"])
+def test_only_a_ticket_loses_its_history_and_only_in_a_double_crash(run, name, crashes):
+    terms = structs.replace(SENSING, deadline_ms=1000)
+    run.history.append(r.Submitted(1990 * MS, "a", "x", name, "b", "x", terms))
+    run.history.append(r.Acknowledged(1991 * MS, "a", "x", name, 0.99))
+    run.history.append(r.Outcome(2900 * MS, "a", "x", name, "failed", "history_lost"))
+    for fault in CRASHES[crashes]:
+        run.fault(*fault)
+    assert ("order_forgotten" not in run.found()) == (name == USED and crashes == "both")

@@ -35,7 +35,7 @@ from entlink.lab.audit.promises.periods import PeriodChecker
 from entlink.lab.audit.promises.progress import ProgressChecker
 from entlink.lab.audit.promises.readings import check_readings
 from entlink.lab.audit.promises.starts import check_start
-from entlink.lab.audit.promises.tickets import check_ticket
+from entlink.lab.audit.promises.tickets import check_notices, check_ticket
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
 from entlink.lab.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
@@ -78,6 +78,7 @@ def audit(
     disruptions = Disruptions(seen, nature, faults, clocks)
     for noisy in noisy_batches:
         check_noise(*noisy, nature, disruptions, findings)
+    check_notices(seen, disruptions, findings)
 
     orders = []
     placed: defaultdict[str, list[Story]] = defaultdict(list)

@@ -151,6 +151,14 @@ class NotReading(_ByApplication):
     until: Nanoseconds
 
 
+class TicketsInDoubt(_ByApplication):
+    """The receiver got the notice of a book, whose pairs are lost and in doubt unless reported."""
+
+    peer: str
+    orders: dict[str, tuple[str, str]]
+    """By its name, the IDs of the first and the last pair that each ticket could have had."""
+
+
 class _AboutOrder(_ByApplication):
     order: str
 
@@ -325,7 +333,7 @@ OrderRecord = (
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
-    | Arrived | Timed | CpuLoad | Configured | Sharing | OrderRecord
+    | Arrived | Timed | CpuLoad | Configured | Sharing | TicketsInDoubt | OrderRecord
 )  # fmt: skip
 
 

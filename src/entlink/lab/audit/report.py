@@ -30,6 +30,7 @@ class Kind(StrEnum):
     WRONG_PERIOD = "wrong_period"
     BEFORE_START = "before_start"
     UNREPORTED_PAIR = "unreported_pair"
+    REPEATED_NOTICE = "repeated_notice"
     VOID_NOT_TOLD = "void_not_told"
     FALSE_VOID = "false_void"
 

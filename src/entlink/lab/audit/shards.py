@@ -24,11 +24,14 @@ class Shard(Struct):
     of_order: dict[str, int]
 
     def history(self, whole: Iterable[HistoryRecord]) -> Iterator[HistoryRecord]:
-        """The records of its orders, and all that are about no order."""
+        """The records of its orders and links, and all that are about neither."""
         number, shard_of = self.number, self.of_order.get
         for record in whole:
             order = getattr(record, "order", None)
-            if order is None or shard_of(order, 0) == number:
+            if type(record) is records.TicketsInDoubt:
+                if self.of_link.get(link_between(record.node, record.peer), 0) == number:
+                    yield record
+            elif order is None or shard_of(order, 0) == number:
                 yield record
 
     def truth(self, whole: Iterable[TruthRecord]) -> Iterator[TruthRecord]:

@@ -1,6 +1,7 @@
 """Reads the applications' records once, keeping only what the checks need."""
 
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -28,6 +29,9 @@ class History:
         self.faults: list[tuple[int, records.Fault]] = []
         """Each with the origin of its clock."""
         self.kills: dict[Application, list[int]] = {}
+        self.clients: Counter[Application] = Counter()
+        """How many each application is known to have started."""
+        self.notices: list[tuple[int, records.TicketsInDoubt]] = []
         self.freezes: dict[Application | int, list[Interval]] = {}
         """By application, or by part for a whole process."""
         self.doubtful_freezes: dict[Application | int, list[Interval]] = {}
@@ -65,6 +69,8 @@ class History:
             records.CpuLoad: lambda each: self.loads.append((self._origin, each)),
             records.Configured: self._configured,
             records.ClockSample: self._clock_sample,
+            records.Started: lambda each: self.clients.update([(each.node, each.app)]),
+            records.TicketsInDoubt: lambda each: self.notices.append((self._origin + each.t, each)),
             records.Killed: self._killed,
             records.Frozen: self._frozen,
             records.NotReading: self._not_reading,
@@ -87,6 +93,9 @@ class History:
         for record in history:
             if handler := handlers.get(type(record)):
                 handler(record)
+        for at, notice in self.notices:
+            for name in notice.orders.keys() & self.stories.keys():
+                self.stories[name].notices += ((at, *notice.orders[name]),)
 
     def _header(self, record: records.Header) -> None:
         self._origin = self._clocks.origin(record)

@@ -141,6 +141,8 @@ class Story(Struct, gc=False):
     counter_offers: tuple[Offer, ...] = ()
     cancelled_at: int | None = None
     lookups: tuple[Lookup, ...] = ()
+    notices: tuple[tuple[int, str, str], ...] = ()
+    """When the receiver heard that its ticket is in doubt, with the first and the last pair."""
     was_chosen: bool = False
     was_confirmed: bool = False
     """Whether a leg's set came to the hub again, after the hub had chosen its round."""
@@ -169,6 +171,9 @@ class Story(Struct, gc=False):
                 return self.was_confirmed and (taken >= terms.pairs or not self.had_its_turn)
             return terms.round is not None and len(self.requester.reported) >= terms.pairs
         return self.fulfilled
+
+    def is_noticed(self, pair: str) -> bool:
+        return any(first <= pair <= last for _, first, last in self.notices)
 
     @property
     def is_standing(self) -> bool:

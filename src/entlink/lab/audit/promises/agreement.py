@@ -1,8 +1,12 @@
 """Promise 1: the two ends of an order report the same pairs."""
 
+from array import array
+from copy import copy
+
 from entlink.lab.audit.evidence.disruptions import Disruptions
 from entlink.lab.audit.evidence.stories import EndStory, Story
 from entlink.lab.audit.evidence.truth import MEASURED, STORED, pair_id
+from entlink.lab.audit.promises.tickets import may_be_in_doubt
 from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 
@@ -16,10 +20,25 @@ def check_agreement(story: Story, disruptions: Disruptions, findings: ViolationL
         return
     story.shared = len(requester.kept() & receiver.kept())
     story.one_sided = len(requester.handed() ^ receiver.handed())
+    if story.notices:
+        receiver = _with_notices(story, receiver)
     for here, there in ((requester, receiver), (receiver, requester)):
         _check_reported(story, here, there, disruptions, findings)
         _check_voids(story, here, there, disruptions, findings)
     _check_labels(story, requester, receiver, findings)
+
+
+def _with_notices(story: Story, receiver: EndStory) -> EndStory:
+    """The notice of a book reports the pairs that its receiver lacks, and voids the others."""
+    requester, told = story.requester, copy(receiver)
+    if link := requester.link:
+        unreported = requester.handed().difference(receiver.reported)
+        if lost := {key for key in unreported if story.is_noticed(link.pair_id(key))}:
+            told.link, told.last_lost_at = link, max(at for at, _, _ in story.notices)
+            told.lost = lost.union(receiver.lost or ())
+            told.reported = array("q", sorted(lost.union(receiver.reported)))
+    told.voids += tuple((first, last, True) for _, first, last in story.notices)
+    return told
 
 
 def _is_plain(end: EndStory) -> bool:
@@ -89,6 +108,7 @@ def _check_voids(
 
     # A void that is not marked in doubt must be true. One that is marked needs a cause.
     has_cause = disruptions.unheard((there.node, there.app), story)
+    has_cause |= may_be_in_doubt(story, None, disruptions)
 
     def is_false(key: int) -> bool:
         is_voided = is_void(key, counts_doubt=not has_cause)

@@ -5,6 +5,7 @@ from itertools import pairwise
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.stories import Story, Told
+from entlink.lab.audit.promises.tickets import may_be_in_doubt
 from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 THAW_NS = 5 * MS
@@ -272,13 +273,14 @@ def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) 
 def _check_remembered(
     story: Story, reports: list[Told], disruptions: Disruptions, findings: ViolationLog
 ) -> None:
-    """An acknowledged order is on both disks, so only the loss of both can erase it."""
+    """An acknowledged order or its ticket is on both disks, so only their loss can erase it."""
     if story.acknowledged_at is None:
         return
     elapsed = disruptions.clocks.elapsed
     forgotten = [told.at for told in reports if told.reason == "history_lost"]
     if forgotten and disruptions.came_from_old_disk(story):
         forgotten = []
+    forgotten = [at for at in forgotten if not may_be_in_doubt(story, at, disruptions)]
     endings = [told.at for told in reports if told.state in ("fulfilled", "failed")]
     if story.cancelled_at is not None and (retention_s := disruptions.settings.retention_s):
         endings.append(story.cancelled_at + round(retention_s * SECOND))

@@ -14,6 +14,7 @@ from entlink.lab.audit.evidence.truth import (
     EpochPairs,
     Truth,
 )
+from entlink.lab.audit.promises.tickets import may_be_in_doubt
 from entlink.lab.audit.records import Batch, Lost, Measured, Stored
 from entlink.lab.audit.report import Doubt, Kind, RecordError, ViolationLog
 
@@ -203,7 +204,7 @@ def check_doubts(story: Story, disruptions: Disruptions, findings: ViolationLog)
     for end in story.ends:
         if end.link and end.first_never_made:
             key, at = end.first_never_made
-            if not disruptions.count_lost(story, at):
+            if not (disruptions.count_lost(story, at) or may_be_in_doubt(story, at, disruptions)):
                 detail = f"{end.link.pair_id(key)} was never heralded, and no fault put it in doubt"
                 findings.violation(Kind.PAIR_NEVER_MADE, detail, story.name)
 

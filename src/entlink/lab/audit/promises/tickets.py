@@ -1,12 +1,15 @@
 """Promise 3 for tickets: the IDs that a client makes up for short stored orders, used or not."""
 
 import re
+from collections import Counter
 from collections.abc import Collection
 
 from entlink.lab.audit.evidence.clocks import FOREVER
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
-from entlink.lab.audit.evidence.links import SECOND
+from entlink.lab.audit.evidence.history import History
+from entlink.lab.audit.evidence.links import SECOND, link_between
 from entlink.lab.audit.evidence.stories import Lookup, Story
+from entlink.lab.audit.records import Asked
 from entlink.lab.audit.report import Kind, ViolationLog
 
 TICKET_ID = re.compile(r"[^~]+~(?:(?P<peer>[^~]+)~\d+\.)?(?P<number>\d+)")
@@ -27,7 +30,6 @@ def check_ticket(
         for lookup in story.lookups:
             _check_unused(story, lookup, possible, disruptions, findings)
         return
-    is_short = terms.mode == "keep" and terms.deadline_ms <= LONGEST_DEADLINE_MS
     answers = [told for end in story.ends for told in end.outcomes]
     for told in (*answers, *(lookup.answer for lookup in story.lookups)):
         if told.reason == IN_DOUBT and not (
@@ -35,9 +37,45 @@ def check_ticket(
         ):
             detail = "in doubt, though its link's ends had not both crashed"
             findings.violation(Kind.NEEDLESS_DOUBT, detail, story.name)
-    if is_short and not (story.is_standing or disruptions.history_lost(story)):
+    if _is_short(terms) and not disruptions.history_lost(story):
         _check_one_order(story, disruptions, findings)
         _check_restored(story, disruptions, findings)
+
+
+def may_be_in_doubt(story: Story, by: int | None, disruptions: Disruptions) -> bool:
+    """Whether it has a ticket's ID, and both ends had crashed by that stamp, or ever."""
+    form, terms = TICKET_ID.fullmatch(story.name), story.terms
+    if not (form and form["peer"] and terms and _is_short(terms)):
+        return False
+    back_at = disruptions.last_double_crash(story.link, disruptions.ended if by is None else by)
+    return back_at >= _since(story, disruptions)
+
+
+def check_notices(history: History, disruptions: Disruptions, findings: ViolationLog) -> None:
+    """Each client of a book's receiver hears of it at most once, and only after a double crash."""
+    heard = Counter[tuple[str, str, str, str]]()
+    for at, notice in history.notices:
+        who, link = (notice.node, notice.app), link_between(notice.node, notice.peer)
+        broken: dict[Kind, tuple[str, str]] = {}  # one ticket for each kind
+        for name, (first_pair, _) in notice.orders.items():
+            form, story = TICKET_ID.fullmatch(name), history.stories.get(name)
+            is_its_link = (
+                form and form["peer"] == notice.node and name.startswith(f"{notice.peer}/")
+            )
+            if not is_its_link or (story and story.terms and story.receiver_app != notice.app):
+                broken[Kind.WRONG_APPLICATION] = f"its notice reached {'/'.join(who)}", name
+            heard[key := (*who, name, first_pair)] += 1
+            if heard[key] > max(history.clients[who], 1 + len(history.kills.get(who, ()))):
+                broken[Kind.REPEATED_NOTICE] = f"one client of {'/'.join(who)} got it twice", name
+        if disruptions.last_double_crash(link, at) == -FOREVER:
+            detail = "its receiver got a notice, though its link's ends had not both crashed"
+            broken[Kind.NEEDLESS_DOUBT] = detail, min(notice.orders, default=link)
+        for kind, (detail, name) in broken.items():
+            findings.violation(kind, detail, name)
+
+
+def _is_short(terms: Asked) -> bool:
+    return terms.mode == "keep" and terms.deadline_ms <= LONGEST_DEADLINE_MS and not terms.periods
 
 
 def _since(story: Story, disruptions: Disruptions) -> int:
