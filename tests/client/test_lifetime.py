@@ -19,7 +19,7 @@ import pytest
 
 import entlink
 from entlink import AsyncClient, Client, Credential, now_ns
-from entlink.client import connection, dialling, events, session
+from entlink.client import connection, conversation, dialling, events
 from entlink.client.calls import orders, voids
 from entlink.client.reader import Reader
 from entlink.model.limits import ACCEPTS_PER_S
@@ -191,7 +191,7 @@ def test_a_client_outlives_the_cancelling_of_every_task(cluster):
     with (
         Client(cluster.credential("b", "bob")) as bob,
         patch.multiple(connection, LINGER_S=PATIENCE_S),
-        patch.multiple(session, CLOSING_NS=int(PATIENCE_S * 1e9)),
+        patch.multiple(conversation, CLOSING_NS=int(PATIENCE_S * 1e9)),
     ):
         bob.accept("a/alice")
         name = asyncio.run(main())

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.client.session import CLOSING_NS
+from entlink.client.conversation import CLOSING_NS
 from entlink.lab.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged

@@ -81,7 +81,7 @@ def test_an_end_that_waits_for_its_peer_refuses_an_order_that_is_surely_new_for_
     remove(cluster)
     cluster.run(4)
     session = cluster.app("a").session
-    ids = session.made_up_id("1"), "chosen"
+    ids = session.lanes.made_up_id("1"), "chosen"
     orders = [cluster.app("a").order("b", ONE_PAIR, id=each) for each in ids]
     run_to_end(cluster, *orders)
     refusals = [(order.declined.reason, order.declined.retry_after_ms) for order in orders]

@@ -49,7 +49,7 @@ def test_only_the_client_that_an_id_names_can_place_it(workers):
 @on_hubs_too
 def test_another_client_finds_an_order_by_repeating_its_made_up_id(workers):
     cluster = chain(workers)
-    finish_orders(cluster, "b", "a", ids=[id := cluster.app("b").session.made_up_id("1")])
+    finish_orders(cluster, "b", "a", ids=[id := cluster.app("b").session.lanes.made_up_id("1")])
     assert repeated(cluster, "b", "a", id).declined.state == "fulfilled"
 
 

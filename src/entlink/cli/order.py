@@ -76,6 +76,7 @@ def _terms(args: argparse.Namespace) -> Terms:
 def _placed(
     client: Client, peer: str, receiver: str, terms: Terms, args: argparse.Namespace
 ) -> BlockingOrder[Any]:
+    client.session.lanes.are_used = False
     try:
         return client.create(peer, receiver, terms, bases=args.bases, id=args.id)
     except HeldElsewhere as known:

@@ -20,12 +20,12 @@ from entlink.client.calls import groups, orders, past, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
+from entlink.client.conversation import logger
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest, may_be_interrupt
 from entlink.client.events import Event, Outcome
 from entlink.client.order import ClientOrder
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
-from entlink.client.session import logger
 from entlink.client.stream import Cursor
 from entlink.client.threads import ClientThread, Latch, assign_thread, run_locked
 from entlink.client.timer import sleep_s

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from entlink.client.backlog import ReconnectBacklog
 from entlink.client.failures import HeardFailures
+from entlink.client.lanes import Lanes
 from entlink.client.leavings import Leavings
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
@@ -39,7 +40,7 @@ def kind_of(terms: Terms) -> type[LiveOrder]:
 
 
 class OrderBook:
-    def __init__(self, out: Outbox, owner: str, clock: str) -> None:
+    def __init__(self, out: Outbox, owner: str, client_id: str, clock: str) -> None:
         self.known: dict[str, LiveOrder] = {}
         """Each is in one of the next four too."""
         self.open: dict[str, LiveOrder] = {}
@@ -48,6 +49,7 @@ class OrderBook:
         self.voidable: OrderedDict[str, LiveOrder] = OrderedDict()
         self.failures = HeardFailures()
         self.leavings = Leavings(out)
+        self.lanes = Lanes(out, client_id)
         self.past = Recent[str, Past](MAX_PAST)
         """Those that `finished` and `voidable` have no room for."""
         self.past_verdicts = PackedVerdicts()
@@ -224,7 +226,8 @@ class OrderBook:
             if order.awaits is AWAITS_RECORD:
                 self.unrecorded[name] = order
                 if len(self.unrecorded) > MAX_UNRECORDED:
-                    self._finish(next(iter(self.unrecorded.values())))
+                    self._finish(oldest := next(iter(self.unrecorded.values())))
+                    self.lanes.never_retire(oldest.name)
             elif order.may_be_admitted:
                 self._finish(order)
             else:

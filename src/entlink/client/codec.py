@@ -6,13 +6,15 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from entlink.client.errors import InvalidRequest, ProtocolError
-from entlink.model.names import ORDER_ID_PATTERN
+from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.orders import Terms
 from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
 
 R = TypeVar("R", bound=wire.Request)
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
+_MAX_CHECKED_TERMS = 256
 _MAX_LINE_BYTES = wire.MAX_REQUEST_BYTES - 32  # `now` may be longer when it is repeated
 
 
@@ -23,8 +25,9 @@ def _plain_number(value: Any) -> Any:
 
 
 encode = msgspec.json.Encoder(enc_hook=_plain_number).encode
-_is_order_id = re.compile(ORDER_ID_PATTERN).match
+_is_name, _is_order_id = re.compile(NAME_PATTERN).match, re.compile(ORDER_ID_PATTERN).match
 decode_request = msgspec.json.Decoder(wire.Request).decode
+_checked_terms: dict[bytes, Terms] = {}
 _decode_events = msgspec.json.Decoder(wire.Event).decode_lines
 
 
@@ -59,30 +62,29 @@ def check(request: R) -> R:
     return as_read
 
 
-class OrderChecker:
-    """Most orders differ from their client's last only in the ID, so only that is checked again."""
-
-    __slots__ = ("_as_read", "_last")
-
-    def __init__(self) -> None:
-        self._last: wire.Order | None = None
-
-    def check(self, order: wire.Order) -> wire.Order:
-        last = self._last
-        if not (
-            last
-            and order.terms is last.terms
-            and order.bases is last.bases
-            and (order.peer, order.receiver) == (last.peer, last.receiver)
+def check_order(order: wire.Order) -> wire.Order:
+    """As `check`. Most orders repeat the terms of an earlier one, which are not checked again."""
+    try:
+        is_usual = (
+            order.bases is wire.DEFAULT_BASES
             and type(order.now) is type(order.submitted) is int
-            and order.submitted >= last.submitted
-            and type(order.id) is str
+            and order.submitted >= 0
+            and _is_name(order.peer)
+            and _is_name(order.receiver)
             and _is_order_id(order.id)
-        ):
-            self._as_read, self._last = check(order), order
-            return self._as_read
-        order.terms, order.bases = self._as_read.terms, self._as_read.bases
+        )
+        text = encode(order.terms) if is_usual else b""
+    except (TypeError, ValueError, OverflowError):
+        text = b""
+    if terms := _checked_terms.get(text):
+        order.terms = terms
         return order
+    order = check(order)
+    if text:
+        if len(_checked_terms) >= _MAX_CHECKED_TERMS:
+            _checked_terms.clear()
+        _checked_terms[text] = order.terms
+    return order
 
 
 class LineReader:

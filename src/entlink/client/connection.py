@@ -7,12 +7,13 @@ from contextlib import AbstractContextManager, suppress
 from weakref import WeakValueDictionary
 
 from entlink.client import dialling
+from entlink.client.conversation import logger
 from entlink.client.credential import Credential, CredentialSource, pinned
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.following import Lookout
 from entlink.client.line import Line
-from entlink.client.session import Session, logger
+from entlink.client.session import Session
 from entlink.client.timer import start_chore, timers_of
 from entlink.model.time import NEVER
 from entlink.system.clock import IS_STEADY, clock_name, now_ns

@@ -13,6 +13,7 @@ from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
+from entlink.model.tickets import parse_ticket
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
@@ -20,7 +21,7 @@ RELEASE_SLACK_NS = 5 * MS
 
 
 class Delivery(ClientOrder, eq=False, kw_only=True):
-    """The half of `LiveOrder` that never changes the order's stage."""
+    """The part of `LiveOrder` that never changes the order's stage."""
 
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
@@ -158,7 +159,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         self._out.events.append(events.PairsVoided(now, self, positions, run, in_doubt))
 
     def _note_missed_pair(self, now: int) -> None:
-        """One end has lost a pair. `LiveOrder` decides what that means for the outcome."""
+        """One end has lost a pair. `Deciding` says what that means for the outcome."""
 
     def _follow(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
         """Another client has read on while this one was away."""
@@ -207,14 +208,19 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         void_saved = self.voids.saved if self.is_resumable else None
         return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
 
-    def verdict(self, now: int) -> wire.Verdict:
+    def verdict(self, now: int, *, is_for_later: bool = False) -> wire.Verdict:
+        """On a later connection than its order's, it may have to restore a ticket in doubt."""
         refused_as = self.declined.reason if self.declined else None
         outcome = self.outcome or Outcome("failed", refused_as or Reason.LINK_DOWN, now)
         assert outcome.state != "unconfirmed" and outcome.state != "unknown"
         state, reason = outcome.state, outcome.reason
         submitted = self._request.submitted if self._request else None
         said = self.name, self.peer, state, reason, False, submitted
-        return wire.Verdict(*said, opened=self.opened, now=now)
+        verdict, placed = wire.Verdict(*said, opened=self.opened, now=now), self.submitted_ns
+        is_later = is_for_later or (placed or 0) <= self._out.connected_at
+        if is_later and placed is not None and parse_ticket(self.name):
+            verdict.terms, verdict.placed = self.terms, placed
+        return verdict
 
     def send_verdict(self, now: int) -> None:
         self._out.send(self.verdict(now))

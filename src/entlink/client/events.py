@@ -38,6 +38,14 @@ class Answered(Event, frozen=True):
     answer: Answer
 
 
+class TicketsInDoubt(Event, frozen=True):
+    """Both nodes crashed, and these orders may have existed. Their unreported pairs are lost."""
+
+    peer: str
+    orders: dict[str, tuple[str, str]]
+    """By its name, the IDs of the first and the last pair that each could have had."""
+
+
 class OrderEvent(Event, frozen=True):
     order: ClientOrder
 

@@ -15,9 +15,10 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from entlink.client import dialling
+from entlink.client.conversation import NO_INCARNATION
 from entlink.client.credential import Credential
 from entlink.client.line import Line
-from entlink.client.session import NO_INCARNATION, Session
+from entlink.client.session import Session
 from entlink.client.timer import start_chore
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire

@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator
 
+from entlink.client.conversation import logger
 from entlink.client.leg import Leg
 from entlink.client.live_order import live
 from entlink.client.order import ClientOrder
-from entlink.client.session import Session, logger
+from entlink.client.session import Session
 
 MAX_FINISHED = 4_096
 """So many finished orders are kept. The node's limits bound the others."""

@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 
-from entlink.client.session import SLICE_BYTES
+from entlink.client.conversation import SLICE_BYTES
 from entlink.client.timer import timers_of
 
 MAX_UNSENT_BYTES = 16 * 1024 * 1024

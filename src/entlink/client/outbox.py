@@ -23,6 +23,7 @@ class Outbox:
         self.events: deque[Event] = deque()
         self.online = False
         """Whether there is a connection to write to."""
+        self.connected_at = 0
         self.welcomed = False
         """Whether the node has answered on it."""
         self.is_behind = False

@@ -169,7 +169,8 @@ class Reports:
             cancel = wire.Cancel(order.name, peer=order.peer, opened=order.opened, ref=0, now=0)
         if with_verdict and order.unrecorded:
             said_at = order.outcome.at_ns if order.outcome else 0
-            verdict = replace(order.verdict(0), client=self._client_id, said_at=said_at)
+            verdict = order.verdict(0, is_for_later=True)
+            verdict.client, verdict.said_at = self._client_id, said_at
         report = Unrecorded(order.name, order.peer, self._owner, ack, cancel, verdict)
         return report if report.lines else None
 

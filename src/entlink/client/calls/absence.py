@@ -8,8 +8,9 @@ from contextlib import contextmanager
 
 from msgspec.structs import asdict
 
+from entlink.client.conversation import logger
 from entlink.client.leg import Leg
-from entlink.client.session import Session, logger
+from entlink.client.session import Session
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 

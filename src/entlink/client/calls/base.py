@@ -8,6 +8,7 @@ from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.calls.absence import Absence
 from entlink.client.calls.given_up import GivenUpQubits
 from entlink.client.connection import Connection
+from entlink.client.conversation import logger
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.inbox import Inbox
@@ -138,6 +139,8 @@ class BaseClient(ABC):
             self._given_up.answered(self.session, event.ref, event.answer, now_ns())
         elif type(event) is events.Rejected:
             self._wake_all()
+        elif type(event) is events.TicketsInDoubt:
+            logger.warning("a crash of both nodes may have lost orders from %s", event.peer)
         if self._on_event:
             self._tell(self._on_event, event)
 

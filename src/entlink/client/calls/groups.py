@@ -45,7 +45,7 @@ def create_group(
         "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
     )
     session = client.session
-    id = session.made_up_id(f"g{next(_numbers)}")
+    id = session.lanes.made_up_id(f"g{next(_numbers)}")
     session.show_life()
     host = session, now_ns, client._answers, client._leftover_legs
     gathering = Gathering(*host, id, receivers, terms)

@@ -6,12 +6,12 @@ from entlink.client.blocks import RoundPair, StoredPair
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.questions import look_up
 from entlink.client.calls.waiting import ASK_AGAIN_S, after, news_of_any
+from entlink.client.conversation import logger
 from entlink.client.errors import EntlinkError
 from entlink.client.groups.handing import RoundInDoubt
 from entlink.client.leg import Leg
 from entlink.client.order import Outcome
 from entlink.client.reader import Steps
-from entlink.client.session import logger
 from entlink.model.orders import Reason, group_of
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.system.clock import now_ns

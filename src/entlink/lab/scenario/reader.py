@@ -94,7 +94,7 @@ def read_links(path: Path) -> list[Link]:
 
 def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
     table = CsvTable(
-        path, Order.__struct_fields__, optional=("use_within_ms", "period_ms", "periods")
+        path, Order.__struct_fields__, optional=("use_within_ms", "period_ms", "periods", "own_id")
     )
     nodes = {end for link in links for end in (link.a, link.b)}
     modes = table.column("mode", partial(cells.word, _MODES))
@@ -132,6 +132,7 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
             optional("use_within_ms", partial(cells.number, table, 0, MAX_HOLD_MS)),
             optional("period_ms", partial(cells.number, table, MIN_PERIOD_MS, MAX_DEADLINE_MS)),
             optional("periods", partial(cells.count, table, MAX_PAIRS)),
+            optional("own_id", cells.truth),
         )
     )
     joined = {ends for link in links for ends in ((link.a, link.b), (link.b, link.a))}

@@ -56,6 +56,8 @@ class Order(Struct, frozen=True, gc=False):
     use_within_ms: float | None = None
     period_ms: float | None = None
     periods: int | None = None
+    own_id: bool | None = None
+    """The application names the order itself, which then gets no ticket."""
 
     @property
     def link(self) -> str:

@@ -76,7 +76,9 @@ class ApplicationProcess(Process):
     def group(self, peers: Sequence[str], terms: Terms) -> VirtualGroup:
         """Order a group now, with the applications of this name at the `peers`."""
         host = self, self.session, self.player, self._leftover_legs
-        group = VirtualGroup(*host, self.session.made_up_id(f"g{len(self.groups)}"), peers, terms)
+        group = VirtualGroup(
+            *host, self.session.lanes.made_up_id(f"g{len(self.groups)}"), peers, terms
+        )
         self.groups.append(group)
         self._open_groups.append(group)
         self.nudge()

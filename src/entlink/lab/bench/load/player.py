@@ -85,7 +85,7 @@ class Player:
     def submit(self, row: int, order: Order) -> None:
         terms, asked = _known(order.terms)
         now, node, app, peer = self._clock(), self._node, self._app, order.peer
-        placed = self._session.place(peer, app, terms, now, id=str(row))
+        placed = self._session.place(peer, app, terms, now, id=str(row) if order.own_id else None)
         self._hold(placed)
         deadline_at = now + terms.deadline_ns if self._drifts else None
         self._note(
@@ -183,6 +183,10 @@ class Player:
         about, run = self._about(event.order.name), event.run
         self._record(records.Void(*about, run.first_pair, run.last_pair, event.in_doubt))
 
+    def _on_doubt(self, event: events.TicketsInDoubt) -> None:
+        at = self._clock()
+        self._note(records.TicketsInDoubt(at, self._node, self._app, event.peer, event.orders))
+
     def _on_missed(self, event: events.PeriodsMissed) -> None:
         about = self._about(event.order.name)
         self._record(records.Missed(*about, event.periods.start, len(event.periods)))
@@ -255,6 +259,7 @@ _HANDLERS: dict[type[events.Event], Callable[[Player, Any], None]] = {
     events.OrderEnded: Player._on_ended,
     events.OrderRefused: Player._on_refused,
     events.PairsVoided: Player._on_voided,
+    events.TicketsInDoubt: Player._on_doubt,
     events.PeriodsMissed: Player._on_missed,
     events.OrderResumed: Player._on_resumed,
     events.OrderKnown: Player._on_known,
