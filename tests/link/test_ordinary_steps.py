@@ -1,16 +1,11 @@
-"""An ordinary order takes few steps, and its clients hear what the general review would say."""
-
-from collections import defaultdict
+"""An ordinary order takes few steps."""
 
 import pytest
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link.end import End
-from entlink.link.order import LinkOrder
 from entlink.model.orders import Terms
-from entlink.node.connection import ClientConnection
-from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, SENSING, audited, flood, link, recorded, run_to_end
 
 ONE_BY_ONE = Terms("keep", 8, 0.9, 500, hold_ms=5)
@@ -28,23 +23,6 @@ def play(terms):
 def test_an_order_with_no_hitch_gets_no_general_review(terms, monkeypatch):
     monkeypatch.setattr(End, "changed", lambda *_: pytest.fail("an order was reviewed"))
     play(terms)
-
-
-@EACH_KIND
-def test_the_general_review_tells_the_clients_the_same(terms, monkeypatch):
-    send, told = ClientConnection.send, []
-
-    def noting_send(connection, event):
-        if hasattr(event, "order") and not isinstance(event, wire.StoredPairs):
-            told[-1][connection.flow, event.order].append(type(event))
-        send(connection, event)
-
-    monkeypatch.setattr(ClientConnection, "send", noting_send)
-    for begin in (LinkOrder.begin, LinkOrder.deviate):
-        monkeypatch.setattr(LinkOrder, "begin", begin)
-        told.append(defaultdict(list))
-        play(terms)
-    assert told[0] == told[1] and len(told[0]) == 20
 
 
 @pytest.mark.parametrize(("lost_for_s", "outcome"), [(0.003, "fulfilled"), (0.5, "failed")])

@@ -362,7 +362,6 @@ class End(metaclass=Slotted):
             self.replica.note(order, records.Notes(cancelled=True))
 
     def fence(self, order: LinkOrder, now: int) -> None:
-        order.deviate()
         if fenced := self.fences.fence(order):
             self.role.tell(fenced, now)
 

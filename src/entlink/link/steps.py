@@ -61,9 +61,11 @@ class Steps:
             lag_ns = self._end.peer.usual_rtt_ns - 2 * self._end.hardware.station.usual_rtt_ns
             for stamp in replica.on_own_disk():
                 queued = queue.get(stamp)
-                may_arm = queued and queued.order.is_ordinary and queued.order.side == RECEIVER
-                if queued and may_arm and lag_ns < queued.slot.recipe.margin_ns:
-                    self._arm(stamp, now)
+                if queued and lag_ns < queued.slot.recipe.margin_ns:
+                    order = queued.order
+                    is_whole = len(queued.grant.bells) == order.record.ticket.terms.pairs
+                    if is_whole and not order.standing and order.side == RECEIVER:
+                        self._arm(stamp, now)
 
     def acknowledged(self, order: LinkOrder, now: int) -> None:
         """The record has a new acknowledgement, of either application."""

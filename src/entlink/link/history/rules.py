@@ -210,6 +210,16 @@ def missing(record: Record) -> int:
     return record.ticket.terms.pairs - record.committed + lost_before(record, record.committed)
 
 
+def is_flawless(record: Record) -> bool:
+    """Whether one grant has fulfilled the order, and its first clients have had every pair."""
+    notes, (requester, receiver) = record.notes, record.cursors
+    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
+    accepted = Notes((Seat(), notes.seats[RECEIVER]), receiver_id=notes.receiver_id)
+    is_plain = notes == accepted and not notes.seats[RECEIVER].generation
+    has_all = record.revision == record.opened and acknowledged(record) == record.committed
+    return is_fulfilled and is_plain and has_all and not (requester.lost or receiver.lost)
+
+
 def was_refused(record: Record) -> bool:
     """Whether the requester's node refused the order, though the lead had admitted it."""
     verdict = record.verdict

@@ -308,7 +308,7 @@ class Lead(metaclass=Slotted):
             self._decide(records.OrderArchived(self._epochs.stamp(), record))
             if not order.is_ordinary:
                 end.applications.report(order, now)
-                if record.notes != records.Notes() or any(each.lost for each in record.cursors):
+                if not rules.is_flawless(record):
                     end.peer.probe()  # The follower's client may wait to hear that no void follows.
 
     def _decide(self, fact: records.Fact) -> None:

@@ -43,7 +43,9 @@ class Ordering:
         deadline = min(submitted, request.now) + terms.deadline_ns
         used_on, clock = links.asked_on(name) or links.of_order(name), connection.clock
         is_made_up = MADE_UP in request.id
-        if (links.unverified or links.copying) and not (is_made_up and request.new_id):
+        if is_made_up and request.new_id:  # No earlier order can have had this name.
+            unchecked = ()
+        elif links.unverified or links.copying:
             peers = links.peers_that_may_have(name).union(unchecked)
             unchecked = tuple(sorted(peers - {request.peer}))
         if withheld := request.withheld or 0:

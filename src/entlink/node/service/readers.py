@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from entlink.link import stages, troubles
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
+from entlink.link.history import rules
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.model.limits import VERDICT_GRACE_NS
@@ -250,7 +251,10 @@ class Readers(metaclass=Slotted):
             if record.verdict:
                 more = is_open and not losses.is_fulfilled_as_recorded(record)
                 _say_whether_more_may_follow(order, reader, more)
-        if not is_open:
+        if is_open and record.verdict and rules.is_flawless(record):
+            if reader.concluded and self._end.replica.safe_verdict(order):
+                self._unlink(order.name)
+        elif not is_open:
             if not (record.verdict or record.failure):  # The peer has forgotten how it ended.
                 reader.connection.send(client.Status(order.name, "unknown"))
             elif reader.announced and not reader.concluded and record.failure:

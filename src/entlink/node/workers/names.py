@@ -11,7 +11,7 @@ from functools import partial
 
 from entlink.link.host import Host
 from entlink.model.counts import count_down
-from entlink.model.names import MADE_UP, flow_of
+from entlink.model.names import flow_of
 from entlink.node.api.ordering import Ordering
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -75,7 +75,7 @@ class ClaimingOrdering(Ordering):
         elif claim and claim.is_taken and not claim.link.end.book.has(name):
             self.refuse_id(name, link or claim.link, connection, request, now)
         else:
-            if claim and not (request.new_id and MADE_UP in request.id):
+            if claim:
                 unchecked = tuple(sorted(claim.unchecked))
             super().place(name, link, connection, request, now, unchecked)
 
