@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
+from entlink.lab.audit.promises.tickets import IN_DOUBT
 from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.refusals import GIVEN_UP
 from entlink.wire.usage import Figures
@@ -30,6 +31,8 @@ class _Order:
     """Its link was removed while it awaited its answer, so a refusal may be on no disk."""
     is_given_up: bool = False
     """It failed for a reason that a refusal can have too."""
+    was_in_doubt: bool = False
+    """Its ticket was, so it has no row unless its holder has restored it."""
     holder_says: str = ""
     nodes_say: str = ""
     """The last outcome that a look-up or the receiver was told."""
@@ -47,13 +50,16 @@ class _Order:
         is_unsure = has_node_restarted or self.is_given_up or not self.is_admitted
         return {*known, "failed_or_refused"} if is_unsure and "failed" in known else known
 
+    def may_lack_row(self, is_holder_lost: bool) -> bool:
+        return self.was_in_doubt and is_holder_lost and self.nodes_say in ("", "unconfirmed")
+
     def _outcomes_if_not_refused(self, is_holder_lost: bool) -> set[str]:
         if self.nodes_say in ("fulfilled", "failed"):
             return {self.nodes_say} if self.is_admitted else {self.nodes_say, ""}
         known = {self.holder_says} if self.holder_says else {*_OUTCOMES}
         if self.nodes_say or is_holder_lost:
             known.add("unconfirmed")
-        return known if self.is_admitted else {*known, ""}
+        return known if self.is_admitted and not self.may_lack_row(is_holder_lost) else {*known, ""}
 
 
 def disagreements(
@@ -72,8 +78,8 @@ def disagreements(
         for name in checked if is_lossy else (*checked, *Figures._fields[1:5]):
             if not (0 if is_lossy else low[name]) <= counted[name] <= high[name]:
                 yield f"{account}: {name} is {counted[name]}, not {low[name]} to {high[name]}"
-        if not is_lossy and figures.pairs + figures.pairs_in_doubt < high["pairs"]:
-            yield f"{account}: both applications had {high['pairs']} pairs, against {figures}"
+        if not is_lossy and figures.pairs + figures.pairs_in_doubt < low["shared"]:
+            yield f"{account}: both applications had {low['shared']} pairs, against {figures}"
         if not is_lossy and min(figures) < 0:
             yield f"{account}: {figures} has a negative figure"
 
@@ -94,6 +100,7 @@ def _bounds(
         pair_us = 2 * round(terms.hold_ms * 1000) if terms.mode == "keep" else 0
         most[account].update(outcomes, pairs=pairs, booked_us=pairs * pair_us)
         most[account]["orders"] += outcomes != {""}
+        least[account]["shared"] += 0 if order.may_lack_row(is_lost) else pairs
         least[account]["orders"] += "" not in outcomes
         if len(outcomes) == 1:
             least[account].update(outcomes)
@@ -102,12 +109,21 @@ def _bounds(
     return least, most
 
 
+def in_doubt_by(record: records.HistoryRecord) -> Iterable[str]:
+    """The tickets of which an application has just been told that they are in doubt."""
+    if isinstance(record, records.Outcome | records.LookedUp) and record.reason == IN_DOUBT:
+        return [record.order]
+    return record.orders if isinstance(record, records.TicketsInDoubt) else ()
+
+
 def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str], set[str]]:
     """Each order by its name, the applications that have lost a client, and the restarted nodes."""
     orders, lost_clients, restarted = defaultdict[str, _Order](_Order), set[str](), set[str]()
     for record in history:
         if isinstance(record, records.Outcome | records.LookedUp) and record.reason in GIVEN_UP:
             orders[record.order].is_given_up = True
+        for name in in_doubt_by(record):
+            orders[name].was_in_doubt = True
         match record:
             case records.Fault() if record.action in STOPS_NODE:
                 restarted.add(record.target)

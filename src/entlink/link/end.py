@@ -1,7 +1,7 @@
 """One end of a link. It owns the link's parts and channels, and passes each message to its part."""
 
 from collections import deque
-from typing import Any
+from typing import Any, get_args
 
 from msgspec import msgpack
 
@@ -32,6 +32,7 @@ from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
 from entlink.link.stages import Trust, trust_in
 from entlink.link.third_copy import ThirdCopy
+from entlink.link.tickets.tickets import Tickets
 from entlink.link.usage.calendar import Calendar
 from entlink.link.usage.coverage import Coverage
 from entlink.link.watch import Watch
@@ -88,7 +89,8 @@ class End(metaclass=Slotted):
         self.calendar = Calendar(lambda: host.wall_ns(), self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
-        self.coverage = Coverage(self.replica, self.peer, host.audience, self.alarms, self._time_ms)
+        self.coverage = Coverage(self.replica, self.peer, host.audience, self.alarms, self.time_ms)
+        self.tickets = Tickets(self.replica, self.peer, lambda: host.ticket_notes)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.ration = Ration(host.load, self.peer)
@@ -181,6 +183,8 @@ class End(metaclass=Slotted):
             records.Drains: self.drain.hear_peer,
             records.StrayVerdicts: self.old_disks.peer_says,
             peer.Draining: self.drain.peer_says,
+            peer.Shelved: self.tickets.peer_has,
+            **dict.fromkeys(get_args(records.TicketFact), self.tickets.receive),
             peer.Echo: self.peer_word.peer_says,
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
@@ -278,6 +282,7 @@ class End(metaclass=Slotted):
             self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
             if strays := self.book.strays:
                 self.peer.send(records.StrayVerdicts(strays))
+            self.tickets.new_session()
             self.replica.restart(now)
             self.coverage.new_session()
             self.disks.new_session()
@@ -441,7 +446,7 @@ class End(metaclass=Slotted):
 
     # The peer
 
-    def _time_ms(self, now: int) -> int:
+    def time_ms(self, now: int) -> int:
         link_now = self.clock.at_least(now) if self.clock.known else self.host.wall_ns()
         return self.calendar.time_ms(link_now, now)
 

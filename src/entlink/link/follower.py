@@ -13,6 +13,7 @@ from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
+from entlink.link.tickets import restoring
 from entlink.link.vouching import Vouching
 from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason
@@ -51,6 +52,9 @@ class Follower:
             peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
             records.OrderOpened: lambda opened, now: self._open(opened, None, now),
+            peer.Restored: lambda said, now: restoring.welcome(
+                end, end.replica.receive(said.fact), now
+            ),
             records.Committed: self._on_committed,
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
@@ -184,6 +188,7 @@ class Follower:
     def _on_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._end.grants.end_epoch()
         self._end.replica.receive(epoch)
+        self._end.tickets.enter(epoch)
 
     def _on_found(self, found: records.Found, now: int) -> None:
         self._end.replica.receive(found)

@@ -11,11 +11,12 @@ from entlink.link.history.log import SharedLog
 from entlink.link.line import Line
 from entlink.link.load import Load
 from entlink.link.order import LinkOrder
+from entlink.link.tickets.notes import TicketNotes
 from entlink.link.usage.coverage import Audience
 from entlink.link.usage.totals import RunningTotals
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
-from entlink.wire.records import Ticket
+from entlink.wire.records import BooksClosed, Ticket
 
 
 class LagSource(Protocol):
@@ -53,6 +54,8 @@ class Host:
     """Whether the client with this lifeline runs, if that can be told."""
     wall_ns: Callable[[], int] = int
     """The time of day, which may be wrong. It only dates the records."""
+    uses_tickets: bool = True
+    ticket_notes: TicketNotes = field(default_factory=TicketNotes)
     line: Line = field(init=False)
     copying: Copying = field(init=False)
     totals: RunningTotals = field(init=False)
@@ -99,6 +102,12 @@ class Applications(Protocol):
 
     def fulfilled(self, order: LinkOrder) -> None:
         """An ordinary order's verdict is now safe."""
+
+    def restored(self, order: LinkOrder) -> None:
+        """A ticket in doubt has become an order."""
+
+    def books_closed(self, closing: BooksClosed) -> None:
+        """Both disks have this."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

@@ -3,6 +3,7 @@
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
+from entlink.model.names import origin_of
 
 
 def is_timed(end: End, order: LinkOrder) -> bool:
@@ -21,7 +22,12 @@ def must_wait(end: End, name: str) -> bool:
     """Whether this end cannot yet answer for an order, or check what is said of it."""
     if name in end.fences.inherited or name in end.awaits_stores or not end.replica.caught_up:
         return True
-    return name not in end.book.open and (end.book.is_damaged(name) or is_unanswered(end, name))
+    if name in end.book.open:
+        return False
+    if doubt := end.tickets.doubt_of(name):  # Its receiver waits for its holder's verdict.
+        is_incoming = origin_of(name) == end.config.peer
+        return not doubt.is_given_up if is_incoming else name in end.tickets.restoring
+    return end.book.is_damaged(name) or is_unanswered(end, name)
 
 
 def lacks_word(end: End, name: str, since: int, opened: int = 0) -> bool:

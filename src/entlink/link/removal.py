@@ -177,7 +177,7 @@ class Removal:
         record = order.record
         is_new = self._had is not None and record.opened not in self._had
         is_decided = stages.stage_of(record) is stages.DECIDED
-        is_unheard = order.side == REQUESTER and not (is_decided or record.committed)
+        is_unheard = order.side == REQUESTER and not (is_decided or record.committed or record.book)
         return is_new and is_unheard and record.both_ends_restarted
 
     def _note_removal(self, *, has_outwaited: bool = False) -> None:
@@ -212,6 +212,8 @@ class Removal:
             replica.cold_at = now
         for order in list(end.book.open.values()):
             self._settle_alone(order)
+        if not end.book.had_all_at_removal:
+            end.tickets.judge_alone()
         replica.go_alone()
 
     def _hang_up(self, now: int) -> None:

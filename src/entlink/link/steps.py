@@ -29,6 +29,7 @@ from entlink.wire.records import (
     Fact,
     Noted,
     OrderArchived,
+    TicketFact,
 )
 
 
@@ -127,6 +128,8 @@ class Steps:
                 recovery.begin_epoch(end, fact, now)
             elif isinstance(fact, Removed):
                 recovery.begin_alone(end, now)
+            elif isinstance(fact, TicketFact):
+                end.tickets.is_safe(fact, end.applications.books_closed)
             elif order := end.book.open.get(fact.name):
                 if not order.is_ordinary:
                     end.changed(order, now)

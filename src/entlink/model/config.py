@@ -146,6 +146,8 @@ class NodeConfig(Struct, frozen=True):
     starts_moving: bool = False
     """It was drained for a move, which its files do not show yet."""
     recorders: dict[str, RecorderConfig] = {}
+    tickets: bool = True
+    """Whether the links that this node leads open ticket books."""
 
 
 class StationConfig(Struct, frozen=True):

@@ -49,6 +49,8 @@ MAX_UNSAVED_ORDERS = 256
 """A receiver with so many finished ones to acknowledge gets no more from their senders."""
 MAX_LATE_ORDERS, MAX_LATE_PAIRS = MAX_OPEN_PER_APPLICATION // 4, MAX_UNSAVED_PAIRS // 2
 """Of its ended orders. Past either, its clients are asked to give up the oldest that are unread."""
+MAX_BOOKS_PER_LINK, MAX_BOOKS_PER_APPLICATION = 2048, 512
+"""Of tickets, on one link. A lane that gets no book waits for the disks."""
 MAX_REPLACED_HOLDERS = 8
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""

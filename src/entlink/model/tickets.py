@@ -11,6 +11,10 @@ from entlink.model.names import MADE_UP
 from entlink.model.orders import Terms
 
 LONGEST_DEADLINE_MS = 1000
+BOOK_TICKETS = 512
+"""Half of them outlast a stall of 300 ms at 500 orders a second, with room to spare."""
+TICKET_PAIRS = 256
+"""So many pair IDs are set aside for each ticket."""
 MAX_NUMBER = 10**12 - 1
 """Of a lane, and of a ticket."""
 _FORM = re.compile(r"([^~]+)~([^~]+)~([1-9][0-9]{0,11})\.([1-9][0-9]{0,11})")

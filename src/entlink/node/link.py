@@ -21,6 +21,7 @@ from entlink.node.clients import Clients
 from entlink.node.service.choices import Choices
 from entlink.node.service.claims import Claims
 from entlink.node.service.crowding import ask_for_room
+from entlink.node.service.doubts import DoubtedTickets
 from entlink.node.service.far_receivers import FarReceivers
 from entlink.node.service.holders import Holders
 from entlink.node.service.last_words import OwedReports
@@ -55,6 +56,7 @@ class ServedLink(metaclass=Slotted):
         self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
+        self.doubts = DoubtedTickets(end, clients)
         self.last_words = OwedReports(end, self.readers, clients)
         self.replaced_heard_at: int | None = None
         """When a replaced peer, station or device last greeted this end."""
@@ -63,6 +65,7 @@ class ServedLink(metaclass=Slotted):
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         self.sealed = self.readers.sealed
+        self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
         end.join(self.lead or Follower(end), self, handlers)
 
@@ -132,6 +135,7 @@ class ServedLink(metaclass=Slotted):
 
     def ask_again(self, now: int) -> None:
         self.claims.ask_again(now)
+        self.doubts.ask_again(now)
 
     def find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
@@ -170,13 +174,17 @@ class ServedLink(metaclass=Slotted):
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
         end.calendar.keep_house(now)
+        has_news = end.tickets.keep_house(retention_ns, now)
         if end.replica.caught_up:
+            if end.book.shelf.doubts:
+                has_news = True
+                self.doubts.keep_house(self.verdicts.listening_since, now)
             self.last_words.keep_house(now)
             end.old_disks.keep_house()
         if is_too_slow := self.is_too_slow(now):
             end.peer.probe()  # Only a new round trip can show that it has recovered.
         if not (end.book.open and end.replica.caught_up):
-            return is_too_slow or end.is_removed
+            return has_news or is_too_slow or end.is_removed
         for order in end.book.open.values():
             if not order.record.verdict:
                 deadlines.refine(order, end.clock)

@@ -124,12 +124,13 @@ class NodeLinks(metaclass=Slotted):
         for link in self:
             link.end.succession.inherit(mark)
 
-    def bequeath(self, mark: str) -> None:
-        """Call after the last turn and sync."""
-        if mark:
-            for end in (link.end for link in self if link.end.replica.has_had_history):
+    def bequeath(self, mark: str) -> bool:
+        """Call after the last turn and sync. This closes the ticket books, even with no mark."""
+        for end in (link.end for link in self):
+            end.tickets.leave()
+            if mark and end.replica.has_had_history:
                 end.replica.save(end.succession.bequest(mark))
-            self.log.last_sync()
+        return self.log.last_sync()
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
@@ -138,6 +139,9 @@ class NodeLinks(metaclass=Slotted):
 
     def configure(self, config: NodeConfig, now: int) -> None:
         self._take_on(config, now)
+        if self._host.uses_tickets != config.tickets:
+            self._host.uses_tickets = config.tickets
+            self.tell_condition(self, now)
         for link in self:
             link.end.book.follow_applications(config)
             link.removal.follow(now)

@@ -13,6 +13,7 @@ from entlink.link.hardware.processor import Processor
 from entlink.link.history.log import SharedLog
 from entlink.link.host import Host
 from entlink.link.load import Load
+from entlink.link.tickets.notes import TicketNotes
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.slotted import Slotted
@@ -211,6 +212,10 @@ class Node(metaclass=Slotted):
     ) -> None:
         """A stopped node cannot say which peers still need its disk, so its host keeps notes."""
         self._host.copying.note_loan, self._host.copying.has_loan = note_loan, has_loan
+
+    def use_ticket_notes(self, notes: TicketNotes) -> None:
+        """With notes that outlast a kill, few tickets are in doubt after both ends were killed."""
+        self._host.ticket_notes = notes
 
     def use_express(self, send: Callable[[Output, int], None]) -> None:
         """With this, a grant's last pairs leave before the node takes the rest of its input."""

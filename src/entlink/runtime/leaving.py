@@ -32,7 +32,10 @@ def obstacles(report: Report, *, is_move: bool) -> list[str]:
         )
         if count != 0
     ]
-    return in_use + unsaved_outcomes(report) if is_move else in_use
+    books = [
+        f"open ticket books on the link to {k.peer}" for k in report.links if k.has_ticket_books
+    ]
+    return in_use + unsaved_outcomes(report) + books if is_move else in_use
 
 
 def standing_sets(report: Report) -> list[str]:

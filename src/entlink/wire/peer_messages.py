@@ -4,11 +4,12 @@ from msgspec import Struct
 
 from entlink.hardware.device import Occupied, Stream
 from entlink.model.delays import Delay, Lag
-from entlink.model.orders import Quote, Reason
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.records import (
     Covered,
+    Doubt,
     Drains,
     Fact,
     Forgotten,
@@ -16,8 +17,10 @@ from entlink.wire.records import (
     Marks,
     OrderArchived,
     OrderOpened,
+    RecordedVerdict,
     StrayVerdicts,
     Ticket,
+    TicketBook,
     Uncopied,
 )
 
@@ -44,6 +47,18 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     is_current: bool = False
     """It knows that its disk is not old, even if it has restarted."""
     covered: Covered = Covered()
+
+
+class Shelved(Struct, frozen=True, array_like=True, tag=63):
+    """What the follower's disk has of ticket books. It comes before the `Summary`."""
+
+    books: list[TicketBook]
+    """The open ones. Each ends after the last ticket that this end may have taken."""
+    doubts: list[Doubt]
+    closed_through: int
+    marks: Marks
+    has_open_gap: bool
+    """No mark has yet dated the gap of those doubts."""
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
@@ -217,6 +232,22 @@ class TakeOver(Struct, frozen=True, array_like=True, tag=42):
     lifeline: str = ""
 
 
+class CloseBooks(Struct, frozen=True, array_like=True, tag=64):
+    """A client has left, or has retired a lane. The fields are those of `BooksClosed`."""
+
+    lanes: str
+    clears: bool = False
+
+
+class Restore(Struct, frozen=True, array_like=True, tag=65):
+    """The holder of a ticket in doubt says what its order was, and how it ended."""
+
+    name: str
+    terms: Terms
+    submitted: int
+    verdict: RecordedVerdict
+
+
 class Attendance(Struct, frozen=True, array_like=True, tag=43):
     """Whether the follower's application is reading this order."""
 
@@ -299,6 +330,12 @@ class Serve(Struct, frozen=True, array_like=True, tag=51):
     slot: Slot
 
 
+class Restored(Struct, frozen=True, array_like=True, tag=66):
+    """The answer to `Restore`. The order's verdict follows."""
+
+    fact: OrderOpened
+
+
 class Fence(Struct, frozen=True, array_like=True, tag=52):
     """Answered by `Fenced`."""
 
@@ -346,6 +383,8 @@ Notice = (
     | CancelOrder
     | Rephase
     | TakeOver
+    | CloseBooks
+    | Restore
     | Attendance
     | Fenced
     | Freed
@@ -357,6 +396,8 @@ FromLead = Answer | Serve | Fence | StreamTable | Retime | Warm | Draining | Dea
 PeerMessage = (
     Occupied
     | Fact
+    | Shelved
+    | Restored
     | Summary
     | ArchiveBacklog
     | Merged

@@ -14,6 +14,7 @@ from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
+from entlink.model.tickets import TICKET_PAIRS
 from entlink.model.time import NEVER
 from entlink.wire.usage import Counted
 
@@ -221,6 +222,10 @@ class Record(Struct, array_like=True):
     """Since 1970, on the clock that names `hour`. An order from before the record store has 0."""
     decided_after_us: int = 0
     """The time from its submission to its verdict, or 0 if that is not known."""
+    book: int = 0
+    """The number of its ticket's book, if it was admitted on a ticket."""
+    is_restored: bool = False
+    """It stands for a ticket in doubt, on its holder's word. Clients know another `opened`."""
 
     @property
     def granted(self) -> int:
@@ -399,9 +404,73 @@ class Reserved(Struct, frozen=True, array_like=True, tag=16):
     reservation: Reservation
 
 
+class TicketBook(Struct, frozen=True, array_like=True, tag=17):
+    """The next IDs of one client's lane, and their pairs' IDs. Both disks have it before use."""
+
+    number: int
+    """It counts the books of its epoch, from 1."""
+    lane: str
+    """A ticket's name is this, a dot, and a number from `first` to just before `end`."""
+    first: int
+    end: int
+    app_id: int
+    lifeline: str
+    receiver: str
+    epoch: int
+    nonce: int
+    seq: int
+    """The number of the first ticket's first pair."""
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.nonce, self.number
+
+    def seq_of(self, ticket: int) -> int:
+        return self.seq + (ticket - self.first) * TICKET_PAIRS
+
+
+class BooksClosed(Struct, frozen=True, array_like=True, tag=18):
+    """The lead uses these books no more. By default that is all of them."""
+
+    lanes: str = ""
+    """Their tickets' names begin with this."""
+    through: int = NEVER
+    """Their highest number."""
+    clears: bool = False
+    """The lane's client has retired it, so none of its tickets is in doubt any longer."""
+
+    def closes(self, book: TicketBook) -> bool:
+        return book.number <= self.through and f"{book.lane}.".startswith(self.lanes)
+
+
+class Doubt(Struct, frozen=True, array_like=True):
+    """A book that was open when both ends crashed."""
+
+    book: TicketBook
+    tickets: tuple[int, ...]
+    """Those that may have been used, and for which neither disk had an order."""
+    epoch: int
+    """The first that began with this doubt."""
+    is_given_up: bool = False
+    """Its client has been waited for."""
+    is_cleared: bool = False
+    is_noted: bool = False
+    """Its receiver has been told."""
+    is_over: bool = False
+
+
+class Doubts(Struct, frozen=True, array_like=True, tag=19):
+    """New doubts, or news of them."""
+
+    doubts: list[Doubt]
+    is_gap: bool = False
+    """The link's usage may lack orders from before the next mark."""
+
+
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
-Fact = OrderOpened | OrderArchived | Epoch | Found | Change
+TicketFact = TicketBook | BooksClosed | Doubts
+Fact = OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact
 
 
 class Uncopied(Struct, frozen=True, array_like=True):

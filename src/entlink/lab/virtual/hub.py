@@ -56,9 +56,9 @@ class HubProcess(NodeProcess):
         self.workers[index].end()
         self.loop.call_in(self.rng.randrange(min(for_ns, _NOTICED_WITHIN_NS)), self.kill)
 
-    def prepare_to_stop(self) -> None:
-        for worker in self.workers:
-            worker.prepare_to_stop()
+    def prepare_to_stop(self) -> bool:
+        are_clean = [worker.prepare_to_stop() for worker in self.workers]
+        return all(are_clean)
 
     def pause(self) -> None:
         super().pause()
@@ -186,6 +186,7 @@ class WorkerProcess(NodeProcess):
         self.config, self.placement, self.clock = hub.config, hub.placement, hub.clock
         self.disk, self.slow_syncs_ns, self.cpus = hub.disk, hub.slow_syncs_ns, hub.cpus
         self.living_clients, self.skews_ns = hub.living_clients, hub.skews_ns
+        self.ticket_notes = hub.ticket_notes
         super()._boot()
 
     def _open_node(self, config: NodeConfig) -> Node:

@@ -49,8 +49,8 @@ LEAD_ONLY, FOLLOWER_ONLY = 1, 2
 """As the value of `drain_link`: the only end that gets the new files."""
 BY_CLIENT = 3
 """As the value of `drain_link`: no file has the drain, and only the link's removal ends it."""
-PAUSES, STOPS = 1, 2
-"""As the value of `drain`: it is a move's, or the node stops as soon as that would cost nothing."""
+PAUSES, STOPS, MOVES = 1, 2, 3
+"""As the value of `drain`: it is a move's, or the node stops or moves once that costs nothing."""
 _ASKS_EVERY_NS = 50 * MS
 _STOPS_AFTER_NS = 50 * MS
 """A drain does not wait for an order's last sync: see docs/known-issues.md."""
@@ -100,6 +100,7 @@ class VirtualInjector:
         moves.on_waiting = self._vouch
         self._moved_at: dict[str, int] = {}
         self._record = record
+        self._planned_moves: set[Fault] = set()
         self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
         self._full_disks: Counter[MemoryDisk] = Counter()
         self._link_drains: Counter[str] = Counter()  # those in force
@@ -181,10 +182,12 @@ class VirtualInjector:
     def _strike(self, fault: Fault, victim: Process) -> None:
         length_ns = _length_ns(fault)
         heal: Heal | None
+        is_planned = False
         if isinstance(victim, NodeProcess | StationProcess):  # It may have moved since.
             victim = self._moves.current(victim.name)
         if fault.action in (*NODE_MOVES, "move_station"):
             length_ns += (start_ns := victim.timing.process_start.draw(victim.rng))
+            is_planned = fault in self._planned_moves
             heal = self._move(fault, victim, start_ns)
         elif fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
             victim.disk.corrupt(victim.rng, round(fault.value))
@@ -200,7 +203,7 @@ class VirtualInjector:
         elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app", "kill_processor"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
             if fault.action == "restart" and isinstance(victim, NodeProcess):
-                victim.prepare_to_stop()
+                is_planned = victim.prepare_to_stop()
             victim.kill()
             heal = victim.revive
             self._after_kill(fault, victim)
@@ -217,6 +220,8 @@ class VirtualInjector:
             if fault.action == "pause_app":
                 self._record(records.Frozen(now, target, app, now + length_ns))
         self._announce(fault, target, length_ns)
+        if is_planned:  # Unlike other kills, it may leave no ticket in doubt.
+            self._record(records.Fault(now := self._loop.now, now + length_ns, "planned", target))
         if heal:
             self._loop.call_in(length_ns, heal)
 
@@ -262,7 +267,7 @@ class VirtualInjector:
                 victim.lose_power(wall_clock_error_ns=round(fault.value * MS))
             case "wipe", NodeProcess():
                 victim.disk.wipe()
-                victim.clock = victim.new_clock()
+                victim.reboot()
             case "rollback", NodeProcess():
                 victim.disk.restore(self._old_disks[fault, victim.name])
             case "corrupt", NodeProcess():
@@ -320,9 +325,10 @@ class VirtualInjector:
             case "recalibrate", NodeProcess():
                 victim.recalibrate()
             case "drain", NodeProcess():
-                self._drain(victim.name, pause=fault.value == PAUSES)
-                if fault.value == STOPS:
-                    self._stop_when_free(victim.name, self._loop.now + _length_ns(fault))
+                self._drain(victim.name, pause=fault.value in (PAUSES, MOVES))
+                if fault.value in (STOPS, MOVES):
+                    until = self._loop.now + _length_ns(fault)
+                    self._leave_when_free(victim.name, fault.value == MOVES, until)
                 return partial(self._drain, victim.name, draining=False)
             case "stop_accepting", ApplicationProcess():
                 victim.accept_orders(accepting=False)
@@ -335,15 +341,17 @@ class VirtualInjector:
         operator = self._operator(node)
         operator.post(lambda: operator.player.ask(wire.Drain, None, **fields))
 
-    def _stop_when_free(self, node: str, until: int) -> None:
+    def _leave_when_free(self, node: str, is_move: bool, until: int) -> None:
         def decide(report: object) -> None:
-            if (stop := self._loop.now + _STOPS_AFTER_NS) >= until:
+            if (stop := self._loop.now + _STOPS_AFTER_NS * (not is_move)) >= until:
                 return
-            if isinstance(report, wire.Report) and not leaving.obstacles(report, is_move=False):
+            if isinstance(report, wire.Report) and _may_leave(report, is_move=is_move):
                 at_s, for_s = (stop - self.start_ns) / SECOND, (until - stop) / SECOND
-                self.schedule(Fault(at_s, "restart", node, for_s))
+                fault = Fault(at_s, "move" if is_move else "restart", node, for_s)
+                self._planned_moves.add(fault)
+                self.schedule(fault)
             else:
-                self._loop.call_in(_ASKS_EVERY_NS, self._stop_when_free, node, until)
+                self._loop.call_in(_ASKS_EVERY_NS, self._leave_when_free, node, is_move, until)
 
         operator = self._operator(node)
         operator.post(lambda: operator.player.ask(wire.Inspect, decide))
@@ -373,13 +381,18 @@ class VirtualInjector:
         if fault.action not in PROCESSOR_ACTIONS:
             action = _RECORDED_AS.get(fault.action, fault.action)
             self._record(records.Fault(now, now + length_ns, action, target, float(fault.value)))
-        if fault.action == "restart":  # Unlike other kills, it may leave no ticket in doubt.
-            self._record(records.Fault(now, now + length_ns, "planned", target))
         if self._loop.trace:
             value = f" ({fault.value:g})" if fault.value else ""
             self._loop.trace(
                 fault.target, f"FAULT {fault.action}{value} for {length_ns / MS:.1f} ms"
             )
+
+
+def _may_leave(report: wire.Report, *, is_move: bool) -> bool:
+    is_copied = leaving.is_drained(report, is_move=True) and all(
+        link.copied_by is not None for link in report.links
+    )
+    return not leaving.obstacles(report, is_move=is_move) and (is_copied or not is_move)
 
 
 def _length_ns(fault: Fault) -> int:

@@ -16,11 +16,13 @@ from entlink.lab.virtual.process import Process, Step, Turn
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.stream import StreamEnd, VirtualStream
 from entlink.lab.virtual.timing import Timing
+from entlink.link.tickets.notes import TicketNotes
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
 from entlink.runtime.config.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError
+from entlink.storage.jobs import attempt
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
 from entlink.wire.channel import channel_id
@@ -29,6 +31,7 @@ RETRY_START_NS = 100 * MS
 """A node that cannot open its disk exits, and its supervisor tries again."""
 IO_STEPS = (0, 1, 1, 1, 2, 3, 4, 5, 6, 7, 8)
 """How far an interrupted sync may get: one takes two steps, and a checkpoint six."""
+_NOTE_WORDS = 256
 
 
 class NodeProcess(Process):
@@ -55,6 +58,7 @@ class NodeProcess(Process):
         self.living_clients: set[str] = set()
         self.is_restored = False
         """The mark that `entlink restore` leaves for the next start."""
+        self.ticket_notes = TicketNotes([0] * _NOTE_WORDS)
         self.node: Node
         self._network = network
         self._checkpoint_bytes = checkpoint_bytes
@@ -70,17 +74,29 @@ class NodeProcess(Process):
         """Its `Node`, or one for each of its workers."""
         return [self.node] if self.alive else []
 
-    def prepare_to_stop(self) -> None:
-        """Call just before a kill, which then stands for a clean stop under a supervisor."""
-        if self.running and not self._writing:
-            self._last_mark = str(self.loop.now)
-            self.node.links.bequeath(self._last_mark)
+    def prepare_to_stop(self) -> bool:
+        """Call just before a kill, which then stands for a clean stop under a supervisor.
+
+        Returns whether the stop is clean. It waits for any write, though that takes no time here.
+        """
+        if not self.running:
+            return False
+        log = self.node.links.log
+        while job := self._writing if log.is_writing else log.begin_job(self.now()):
+            self._writing = None
+            self.node.synced(attempt(job), self.now(), NEVER)
+        self._last_mark = str(self.loop.now)
+        return self.node.links.bequeath(self._last_mark)
+
+    def reboot(self) -> None:
+        """Follows a kill: the clock starts anew, and the notes are erased."""
+        self.clock, self.ticket_notes = self.new_clock(), TicketNotes([0] * _NOTE_WORDS)
 
     def lose_power(self) -> None:
-        """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
+        """Follows a kill: what the disk had not flushed is in doubt, and the machine reboots."""
         self.disk.crash(self.rng)
         self._last_mark = ""
-        self.clock = self.new_clock()
+        self.reboot()
 
     def reload(self, config: NodeConfig) -> None:
         """A node that is down reads it when it starts."""
@@ -182,6 +198,7 @@ class NodeProcess(Process):
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
             self.node.links.inherit(mark)
+            self.node.use_ticket_notes(self.ticket_notes)
             if self.timing.lifelines:
                 self.node.use_lifelines(lambda text: text in self.living_clients if text else None)
         except DiskError as cause:

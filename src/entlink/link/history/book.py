@@ -16,6 +16,7 @@ from entlink.link.history.entries import (
     Bequeathed,
     DroppedOutcomes,
     Entry,
+    EpochClosed,
     Lacks,
     Paired,
     Removed,
@@ -26,6 +27,7 @@ from entlink.link.history.entries import (
 from entlink.link.history.owners import Owners
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
+from entlink.link.tickets.shelf import Shelf
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.names import ends_of, origin_of
@@ -35,8 +37,10 @@ from entlink.storage import interface as storage
 from entlink.wire.records import (
     STAMP_BITS,
     Acked,
+    BooksClosed,
     Change,
     Covered,
+    Doubts,
     Drains,
     Epoch,
     Forgotten,
@@ -48,6 +52,7 @@ from entlink.wire.records import (
     Record,
     StrayVerdict,
     StrayVerdicts,
+    TicketBook,
 )
 
 _MAX_ANCESTRY = 32
@@ -98,6 +103,7 @@ class Book(metaclass=Slotted):
         self.bequeathed: Bequeathed | None = None
         """It matters only at a start, so no checkpoint keeps it."""
         self.drains = Drains()
+        self.shelf = Shelf()
         self.untold = UntoldOrders(node)
         self.untold_copies = UntoldOrders(node)
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
@@ -254,11 +260,16 @@ class Book(metaclass=Slotted):
                 self._strays = stray_verdicts.joined(self.strays, verdicts)
             case Drains():
                 self.drains = entry
+            case TicketBook() | BooksClosed() | Doubts() | EpochClosed():
+                self.shelf.apply(entry)
+                if type(entry) is Doubts and entry.is_gap:
+                    self.covered = replace(self.covered, since_ms=NEVER, lost_ms=NEVER)
             case Found(number):
                 if self.found is None or number >= self.found.number:
                     self.found = entry
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
+                self.shelf.close_through(number - 1)
                 self.noisy = entry if entry.fidelity_loss else None
                 if entry.after_loss:
                     self.lacks = replace(self.lacks, uncopied=None)
@@ -294,6 +305,7 @@ class Book(metaclass=Slotted):
             yield self.drains
         if strays := self.strays:
             yield StrayVerdicts(strays)
+        yield from self.shelf.snapshot()
         yield from self.untold_copies.entries() + self.untold.entries()
         for order in self.open.values():
             yield OrderOpened(order.record)

@@ -154,7 +154,7 @@ class CatchUp:
 
     def _begin(self, theirs: Summary) -> None:
         book, marks, self._theirs = self._book, theirs.marks, theirs
-        if _descends(marks, book.marks) and not _may_have_filed_more(self._mine, theirs):
+        if descends(marks, book.marks) and not _may_have_filed_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
@@ -348,7 +348,7 @@ class CatchUp:
         theirs, mine, removed = self._theirs.marks, self._book.marks, self._book.removed
         origins = self._mine.marks.origins
         began_apart = origins and theirs.origins and origins != theirs.origins
-        if began_apart or not (self._they_are_behind or _descends(self._mine.marks, theirs)):
+        if began_apart or not (self._they_are_behind or descends(self._mine.marks, theirs)):
             return 0  # Their stamps do not compare with this end's.
         # A running peer that has seen every filing is right: this end has lost a long order.
         missed_some = theirs.filed_through < mine.filed_through
@@ -436,7 +436,7 @@ def _may_have_more(end: Summary, other: Summary) -> bool:
 
 def _may_have_filed_more(end: Summary, other: Summary) -> bool:
     """Positions in a later history do not show how much of an earlier one an end has."""
-    is_earlier = _descends(other.marks, end.marks) and not _is_one_history(end.marks, other.marks)
+    is_earlier = descends(other.marks, end.marks) and not _is_one_history(end.marks, other.marks)
     return is_earlier or _may_have_more(end, other)
 
 
@@ -444,6 +444,6 @@ def _is_one_history(marks: Marks, other: Marks) -> bool:
     return not (marks.lineage and other.lineage) or marks.lineage == other.lineage
 
 
-def _descends(marks: Marks, other: Marks) -> bool:
+def descends(marks: Marks, other: Marks) -> bool:
     """Whether `marks` has seen the other's last cold epoch. Only then do their stamps compare."""
     return not (marks.lineage and other.lineage) or other.lineage in marks.ancestry

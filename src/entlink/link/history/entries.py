@@ -99,6 +99,12 @@ class LastWord(Struct, frozen=True, array_like=True, tag=39):
     """A line of the client protocol."""
 
 
+class EpochClosed(Struct, frozen=True, array_like=True, tag=26):
+    """This end has left the epoch, and has every order that its ticket books have served."""
+
+    number: int
+
+
 class Spooled(Struct, frozen=True, array_like=True, tag=113):
     """A note for the record stores, until a checkpoint puts it in the archive.
 
@@ -110,7 +116,7 @@ class Spooled(Struct, frozen=True, array_like=True, tag=113):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled
+    | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled | EpochClosed
 )  # fmt: skip
 """The log stores each entry with the name of its link."""
 

@@ -119,10 +119,12 @@ class SharedLog(metaclass=Slotted):
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
 
-    def last_sync(self) -> None:
-        """Try to save the entries so far, on this thread. Nothing may use the log afterwards."""
-        if not (self.is_writing or self._jobs):
-            self.ledger.end_sync(attempt(self.ledger.begin_sync()) is None)
+    def last_sync(self) -> bool:
+        """Returns whether this thread has saved the log. Nothing may use the log afterwards."""
+        if self.is_writing or self._jobs:
+            return False
+        self.ledger.end_sync(is_saved := attempt(self.ledger.begin_sync()) is None)
+        return is_saved
 
     def prepare_to_stop(self) -> None:
         """Ask for a last sync, and for a checkpoint if only that would save the entries."""

@@ -43,6 +43,7 @@ from entlink.wire.records import (
     OrderArchived,
     OrderOpened,
     RecordedVerdict,
+    TicketFact,
 )
 
 
@@ -59,7 +60,7 @@ _UNWATCHED = frozenset((Accepted, OrderArchived, Found))
 """Nobody needs to know when facts of these kinds are safe."""
 _BRISK_SYNC_NS = 2 * MS
 _SYNCS_TO_SPARE = 32
-_Watched = OrderOpened | Epoch | Change | Removed
+_Watched = OrderOpened | Epoch | Change | Removed | TicketFact
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
     OrderOpened: attrgetter("record.opened"),
@@ -170,6 +171,10 @@ class Replica:
         """The order's notes, settlements and last losses that one of the disks may lack."""
         unsafe = (fact for facts in (self._own, self._received) for *_, fact in facts.unsafe)
         return [f for f in unsafe if isinstance(f, Acked | Noted) and f.name == order.name]
+
+    def has_unsafe(self, kind: type) -> bool:
+        both = self._own, self._received
+        return any(type(fact) is kind for facts in both for *_, fact in facts.unsafe)
 
     def restart(self, now: int) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
@@ -340,7 +345,7 @@ class Replica:
             is_running = order and order.record.ticket.terms.is_resumable and not order.record.ended
             if is_running and fact.settled is None:
                 return False  # The fact that ends the order will make its losses safe too.
-        elif type(fact) is not Noted:
+        elif not isinstance(fact, Noted | TicketFact):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone

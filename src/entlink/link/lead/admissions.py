@@ -219,7 +219,7 @@ class Admissions:
         if reason is None and request.holder is not None:
             if origin_of(ticket.name) == end.config.peer:
                 reason = end.applications.objection(ticket, now)
-            if book.has(ticket.name):
+            if book.has(ticket.name) or end.tickets.is_barred(ticket.name):
                 reason = Reason.ID_IN_USE
             elif (
                 len(book.open) >= MAX_OPEN_PER_LINK
@@ -292,6 +292,7 @@ class Admissions:
         """The order's record is its answer. It leaves at once, so that both disks work together."""
         end, ticket = self._end, request.ticket
         self.reservations.lapse_vacated()
+        end.tickets.use(request, 0, now)
         is_stored = ticket.terms.mode == "keep"
         if is_stored and (planned := self.policy.grant(job, link_now))[0]:
             grant, slot = self._epochs.grant(0, planned[0]), planned[1]

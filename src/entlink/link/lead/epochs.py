@@ -17,6 +17,7 @@ from entlink.link.drain import waits_in_drain
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.findings import Findings
+from entlink.link.tickets.issuer import LABELS
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
 from entlink.wire.channel import Pace
@@ -29,7 +30,6 @@ _LAST_COUNT = 1 << (STAMP_BITS - 1)
 _LAST_BATCHES_NS = 500 * MS
 """A drained link rests no sooner, so that the measured pairs on their way reach their orders."""
 _LOOK_AGAIN_NS = 50 * MS
-_LABELS = bytes(byte & 3 for byte in range(256))
 
 
 class Epochs:
@@ -116,6 +116,8 @@ class Epochs:
         self.findings.recall(now)
         self.findings.save(now)
         is_first = end.replica.state is not SERVING
+        if is_first:
+            end.tickets.judge(is_cold=catch_up.cold)
         self.current = self._new(cold=catch_up.cold and is_first)
         if catch_up.has_lost_archive and is_first:
             self.current = replace(self.current, after_loss=True)
@@ -125,6 +127,7 @@ class Epochs:
         self._hardware, self.active, self._seq = self._generations(), False, 1
         end.grants.end_epoch()
         end.replica.publish(self.current, Pace.TWICE)
+        end.tickets.enter(self.current, self._set_aside)
 
     def is_equipped(self) -> bool:
         """Whether both ends still have the hardware sessions that the epoch was opened with.
@@ -147,12 +150,15 @@ class Epochs:
         return self._stamp
 
     def grant(self, position: int, count: int) -> Grant:
-        epoch, seq = self.current, self._seq
+        epoch, seq = self.current, self._set_aside(count)
         assert epoch is not None
-        self._seq += count
         run = self._end.hardware.station.run_name
-        bells = self._random.randbytes(count).translate(_LABELS)
+        bells = self._random.randbytes(count).translate(LABELS)
         return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, run)
+
+    def _set_aside(self, pairs: int) -> int:
+        self._seq += pairs
+        return self._seq - pairs
 
     def _new(self, *, cold: bool) -> Epoch:
         end, found = self._end, self.findings.health.measurements

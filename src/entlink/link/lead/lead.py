@@ -16,6 +16,7 @@ from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
+from entlink.link.tickets import restoring
 from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS
 from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
@@ -56,6 +57,8 @@ class Lead(metaclass=Slotted):
             peer.CancelOrder: self._on_cancel,
             peer.Rephase: self._on_rephase,
             peer.TakeOver: self._on_take_over,
+            peer.CloseBooks: self._on_close_books,
+            peer.Restore: self._on_restore,
         }
 
     def handlers(self) -> dict[type, Handler]:
@@ -189,7 +192,7 @@ class Lead(metaclass=Slotted):
                 record.verdict or (record.failure and not record.both_ends_restarted)
             ):
                 continue
-            if rules.acknowledged(record) >= record.committed:
+            if rules.acknowledged(record) >= record.committed or record.is_restored:
                 lingered = now - since >= short_ns
             elif not order.stored and troubles.of_link(end, now) in GIVEN_UP:
                 lingered = False  # An end may still await its outcomes.
@@ -351,6 +354,14 @@ class Lead(metaclass=Slotted):
             holder = order.record.holder.passed_to(take_over.client, take_over.lifeline, stamp)
             self._decide(records.TakenOver(order.name, stamp, holder))
 
+    def _on_close_books(self, wish: peer.CloseBooks, _: int) -> None:
+        if self._epochs.active:
+            self._end.tickets.close(records.BooksClosed(wish.lanes, clears=wish.clears))
+
+    def _on_restore(self, wish: peer.Restore, now: int) -> None:
+        if self._epochs.active and (doubt := self._end.tickets.doubt_of(wish.name)):
+            restoring.restore(self._end, wish, doubt.book, self._epochs.stamp(), now)
+
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
             order.attend_there(attendance.present)
@@ -387,6 +398,7 @@ class Lead(metaclass=Slotted):
         end, follower = self._end, self._epochs.follower
         pauses = end.drain.refuses or end.host.pauses or follower.pauses
         skips_sets = end.host.skips_sets or follower.skips_sets
+        end.tickets.allow(end.host.uses_tickets and not pauses)
         if (pauses, skips_sets) != (self._is_paused, self._skips_sets):
             self._is_paused, self._skips_sets = pauses, skips_sets
             for order in list(self._end.book.open.values()):

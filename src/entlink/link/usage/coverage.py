@@ -234,8 +234,8 @@ class Coverage:
             for order in self._book.open.values():
                 if order.record.opened <= self._replica.safe_stamp:
                     records[order] = self._safe_part(order)
-                elif not (order.cancelled and self._replica.has_merged):  # as it is once refused
-                    mark.ms = min(mark.ms, order.record.admitted_ms)  # It may be acknowledged.
+                elif order.record.book or not (order.cancelled and self._replica.has_merged):
+                    mark.ms = min(mark.ms, order.record.admitted_ms)  # It may not be refused.
             self.unsafe.append(_Copies((0, 0), records, mark))
             self.take_safe()
 

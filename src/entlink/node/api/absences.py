@@ -33,6 +33,9 @@ def answer(
     name, link = request.order, links.by_peer.get(request.peer)
     if link and isinstance(request, Resume) and link.last_words.recall(connection, request):
         return
+    if link and isinstance(request, Verdict) and link.doubts.restore(connection, request, now):
+        links.parking.park(name, link.end, connection, request, arrived)
+        return
     may_be_own = origin_of(name) == request.peer or connection.may_place(name)
     if may_exist := may_be_own and not made_no_order(link, connection, request):
         if link is None:
@@ -59,6 +62,9 @@ def answer(
             links.parking.handle(connection, request, now, arrived)
         elif found and found.peer == request.peer and _is_resumed(found.order, connection, request):
             connection.send(link.last_words.outcome(connection, found.order, request.claim))
+        elif in_doubt := link.doubts.status(connection, name):
+            in_doubt.claim = unknown.claim
+            connection.send(in_doubt)
         else:
             connection.send(unknown)
 
@@ -133,7 +139,7 @@ def deny_cancel(
 
 def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:
     """Whether the request means this order, and not an earlier or later one of its name."""
-    return request.opened in (0, order.record.opened)
+    return request.opened in (0, order.record.opened) or order.record.is_restored
 
 
 def made_no_order(

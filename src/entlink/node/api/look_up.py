@@ -5,6 +5,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
+from entlink.model.tickets import parse_ticket
 from entlink.node.api.recorded import Recalled, ask_stores, has_unasked_terms
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -59,7 +60,7 @@ def answer_look_up(
         if _is_unknown(found):
             ask_stores(links, clients, connection, request, stores_said, now)
         else:
-            connection.send(found)
+            connection.send(_or_in_doubt(links, clients, connection, found))
 
     def stores_said(recorded: Recalled | None, is_unsure: bool, now: int) -> None:
         found = look_up(links, clients, connection, request, now)
@@ -67,7 +68,7 @@ def answer_look_up(
             found = _recorded(recorded, request.ref)
         elif _is_unknown(found) and is_unsure:
             found = Status(request.order, "catching_up", request.ref)
-        connection.send(found)
+        connection.send(_or_in_doubt(links, clients, connection, found))
 
     inquiries = links.inquiries
     link = link_of(links, connection, request) if links.copying else None
@@ -94,7 +95,8 @@ def look_up(
             return Error("busy", "both nodes' records of this order cannot be read", ref)
         return Status(name, "catching_up" if link.end.book.may_lack(name) else "unknown", ref)
 
-    possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
+    peer = _only_peer(name, node)
+    possible = [link for link in links if peer in (None, link.end.config.peer)]
     sure = [link for link in possible if not _awaits_order(link, name)]
     if operator or connection.may_place(name):
         app = clients.config.applications.get(connection.app)
@@ -106,6 +108,28 @@ def look_up(
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     return Status(name, "unknown" if sure == possible else "catching_up", ref)
+
+
+def _only_peer(name: str, node: str) -> str | None:
+    """The one neighbour with which this node can have an order of this name, if the name tells."""
+    if (origin := origin_of(name)) != node:
+        return origin
+    return ticket.peer if (ticket := parse_ticket(name)) else None
+
+
+def _or_in_doubt(
+    links: NodeLinks, clients: Clients, connection: ClientConnection, found: Status | Error
+) -> Status | Error:
+    """A ticket in doubt is `unconfirmed` only once its holder has been waited for."""
+    if isinstance(found, Error) or found.state != "unknown":
+        return found
+    link = links.by_peer.get(_only_peer(found.order, clients.config.name) or "")
+    if not (link and (in_doubt := link.doubts.status(connection, found.order))):
+        return found
+    doubt, in_doubt.ref = link.end.tickets.doubt_of(found.order), found.ref
+    return (
+        in_doubt if doubt and doubt.is_given_up else Status(found.order, "catching_up", found.ref)
+    )
 
 
 def _is_unknown(found: Status | Error) -> bool:

@@ -7,6 +7,7 @@ from entlink.model.names import MADE_UP, order_name
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
+from entlink.model.tickets import parse_ticket
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -55,6 +56,8 @@ class Ordering:
             _place_again(link, order, connection, ticket, submitted, deadline, now)
         elif used_on is not None and used_on is not link:
             _refuse_id(link, connection, ticket, now)
+        elif end.tickets.is_barred(name):
+            connection.send(client.Ended(name, "failed", Reason.HISTORY_LOST))
         elif refused := link.tally.earlier_refusal(ticket, connection.client, submitted):
             connection.send(refused)
         elif name in link.placing.asked:
@@ -82,7 +85,7 @@ class Ordering:
             )
             is_unsure = is_cut and not connection.is_first_with(name, submitted)
             link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
-        elif is_made_up and not request.id.startswith(connection.client + MADE_UP):
+        elif is_made_up and not _may_make_up(connection, request):
             _refuse_id(link, connection, ticket, now)
         elif unchecked and request.unique_id:
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
@@ -133,6 +136,13 @@ class Ordering:
         app = self._clients.config.applications[connection.app]
         bases = bases if terms.mode == "measure" else ()
         return Ticket(name, receiver, terms, bases, app.usable_weight, app.id)
+
+
+def _may_make_up(connection: ClientConnection, order: client.Order) -> bool:
+    """Such an ID names its client. A ticket's also names its peer, so no other link can have it."""
+    ticket = parse_ticket(order.id)
+    is_elsewhere = ticket and ticket.peer != order.peer
+    return order.id.startswith(connection.client + MADE_UP) and not is_elsewhere
 
 
 def _refuse_id(link: ServedLink, connection: ClientConnection, ticket: Ticket, now: int) -> None:

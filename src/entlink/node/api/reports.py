@@ -129,6 +129,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         has_usage=bool(end.book.epoch) and not end.host.audience.is_up_to_date,
         copied_by=end.config.parties.peer.number if _has_peer_everything(link, now) else None,
     )
+    if end.host.pauses and _has_peer_everything(link, now):
+        report.has_ticket_books = end.tickets.has_open_books
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
     is_draining = end.host.draining or end.drain.is_on

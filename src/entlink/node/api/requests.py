@@ -57,8 +57,8 @@ class Requests:
             client.Pong: self._pong,
             client.ShowToken: clients.take_token,
             client.Hurry: lambda *_: None,
-            client.Noted: lambda *_: None,
-            client.Retire: lambda connection, request, _: connection.send(client.Ok(request.ref)),
+            client.Noted: self._noted,
+            client.Retire: self._retire,
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,
@@ -102,6 +102,19 @@ class Requests:
         for link in [link for link in self._links if link.claims.pending]:
             self._links.stirred[link] = None
             link.claims.hung_up(connection, now)
+        for link in self._links:
+            if link.doubts.hung_up(connection, now):
+                self._links.stirred[link] = None
+
+    def _retire(self, connection: ClientConnection, request: client.Retire, now: int) -> None:
+        if link := self._links.to(request.peer):
+            link.doubts.retire(connection, request, now)
+        else:
+            connection.send(client.Ok(request.ref))
+
+    def _noted(self, connection: ClientConnection, request: client.Noted, now: int) -> None:
+        if link := self._links.to(request.peer):
+            link.doubts.noted(connection, request)
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
         for end, name, _ in list(self._parking.last_words_of(connection)):
@@ -390,6 +403,9 @@ class Requests:
             if link.end.replica.caught_up:
                 links.stirred[link] = None
                 link.receiving.offer_orphans(connection, not request.again, now)
+        for link in links if request.doubts else ():
+            if link.end.book.shelf.doubts:
+                link.doubts.tell_receivers()
 
     def _answer_after_offers(self, connection: ClientConnection, ref: int, now: int) -> None:
         """After `ok`, no order comes in from a sender that is no longer accepted."""
@@ -475,7 +491,7 @@ def _is_valid(connection: ClientConnection, objection: str | None, ref: int | No
 
 def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPairs) -> bool:
     """Whether the request is about this order, and comes from a client that may make it."""
-    if request.opened and request.opened != order.record.opened:
+    if request.opened not in (0, order.record.opened) and not order.record.is_restored:
         return False
     if type(request) is client.Verdict and order.side == REQUESTER:
         who, holder = request.client or connection.client, order.record.holder

@@ -38,7 +38,9 @@ class Claim:
         return self.connection.client
 
     def answer(self, answer: Status) -> None:
+        """The client of a restored order knows it by the `opened` that it first had."""
         answer.claim = self.request.claim
+        answer.opened = answer.opened and (self.request.opened or answer.opened)
         self.connection.send(answer)
 
 

@@ -85,6 +85,8 @@ class Receiving:
         record = order.record
         if order.side != RECEIVER or (record.ended and order.cursor.through >= record.committed):
             return
+        if record.is_restored:  # Its receiver has had the notice of its book.
+            return
         if order not in self._readers and not knowledge.must_wait(self._end, order.name):
             self._adopt(order, newcomer, now)
         if order.attended and record.receiver_bases is None and not record.ended:

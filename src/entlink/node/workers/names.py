@@ -12,6 +12,7 @@ from functools import partial
 from entlink.link.host import Host
 from entlink.model.counts import count_down
 from entlink.model.names import flow_of
+from entlink.model.tickets import parse_ticket
 from entlink.node.api.ordering import Ordering
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -105,6 +106,8 @@ class ClaimingOrdering(Ordering):
             count_down(self._counts, flow_of(name))
 
     def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
+        if parse_ticket(name):  # It names its peer, and so the one worker that can have it.
+            return []
         self._marks.mark(name)
         is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
         others = self._marks.others_with(name, may_be_old=not is_fresh)

@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from entlink.model.names import link_name, link_of, origin_of
 from entlink.model.recent import Recent
+from entlink.model.tickets import parse_ticket
 from entlink.node.workers.division import Division
 from entlink.wire import client_messages as client
 
@@ -36,7 +37,7 @@ class Routes:
 
     def note_events(self, worker: int, lines: bytes) -> None:
         for name in _HOLDING.findall(lines):
-            if origin_of(order := name.decode()) == self._node:
+            if origin_of(order := name.decode()) == self._node and not parse_ticket(order):
                 self._held.put(order, (worker,), 0)
 
     def workers_for(self, request: client.Request) -> Collection[int]:
@@ -48,6 +49,8 @@ class Routes:
                 origin := origin_of(name)
             ) != self._node:
                 return (self._of_peer(origin),)
+            case client.Ack(name) | client.LookUp(name) if ticket := parse_ticket(name):
+                return (self._of_peer(ticket.peer),)
             case client.Ack(name, peer=None):
                 return self._held.get(name) or self._left.get(name) or division.workers
             case client.Release(pairs):

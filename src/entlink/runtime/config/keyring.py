@@ -161,6 +161,7 @@ def node_config(
         removed_links=removed,
         processor=processor,
         incarnation=network.incarnation(name).number,
+        tickets=network.tickets is not False,
     )
 
 

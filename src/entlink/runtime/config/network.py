@@ -7,7 +7,7 @@ from functools import partial
 from typing import Annotated, Any
 from urllib.parse import urlsplit
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.incarnations import Incarnation
@@ -163,6 +163,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     processors: dict[str, HardwareEntry] = {}  # noqa: RUF012
     recorders: dict[str, RecorderEntry] = {}  # noqa: RUF012
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
+    tickets: bool | UnsetType = UNSET
+    """They are on unless this is false. Unset, it leaves an earlier release's file as it was."""
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
     removals: dict[str, Count] = {}  # noqa: RUF012

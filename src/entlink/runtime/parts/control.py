@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from entlink.link.tickets.notes import TicketNotes
 from entlink.model.machine import Machine
 from entlink.runtime.config import files
 from entlink.runtime.faults import Fault
@@ -41,6 +42,7 @@ class Baton(NamedTuple):
     own: str = ""
     unused_since: int | None = None
     """The part has had no process on this host since this version of the network file."""
+    notes: TicketNotes | None = None
 
 
 @dataclass(frozen=True)

@@ -65,6 +65,8 @@ class NodeHost:
         if is_restored:
             self._node.note_restored(self._remove_mark)
         self._node.links.inherit(settings.baton.last)
+        if settings.baton.notes:
+            self._node.use_ticket_notes(settings.baton.notes)
         self._node.use_revocations(self._save_revocation)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain, self._note_move)

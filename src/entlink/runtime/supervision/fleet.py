@@ -17,6 +17,7 @@ from typing import NamedTuple, cast
 
 import msgspec
 
+from entlink.link.tickets.notes import TicketNotes
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
@@ -127,6 +128,7 @@ class Fleet:
         shared = memoryview(mmap.mmap(-1, 8 * SHARED_CELLS))
         self._gauge = cast(MutableSequence[float], shared.cast("d"))
         """Shared across each fork."""
+        self._notes = TicketNotes.shared()
         self._options = options
         marks_file = layout.run / f"{locks.supervisor_name(host)}.marks.json"
         self._batons = Batons(marks_file, options.baton, host)
@@ -339,7 +341,7 @@ class Fleet:
         return self._batons.next(part)
 
     def _fork(self, part: str) -> _Child:
-        baton = self._next_baton(part)
+        baton = self._next_baton(part)._replace(notes=self._notes)
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         pid = 0
         try:

@@ -117,6 +117,8 @@ class LinkReport(Struct):
     kept_orders: int = 0
     """The open and finished orders on this end's disk."""
     has_usage: bool = False
+    has_ticket_books: bool = False
+    """In a move's drain: whether either disk may still have one open."""
     copied_by: int | None = None
     """The peer's incarnation, if that answers and has all the orders and usage of this end."""
     ended_outcomes: int = 0

@@ -6,7 +6,7 @@ from random import Random
 from msgspec.structs import replace
 
 from entlink.lab.scenario import Link
-from entlink.lab.virtual.injector import IS_PAUSED, NODE_MOVES, ON_TIME, REBOOTS, RUNS_ON
+from entlink.lab.virtual.injector import IS_PAUSED, MOVES, NODE_MOVES, ON_TIME, REBOOTS, RUNS_ON
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.case import Case, CaseOrder, Strike
 from entlink.lab.virtual.search.moves import outlasting
@@ -17,6 +17,7 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 
 _CRASHES = "kill", "power_cut"
 _LOSSES = "wipe", "rollback", "move", "move_back"
+_DRAINS_S = 0.2
 _CALM_S = 3.2
 """After this much, the audit takes the ends to have caught up."""
 
@@ -50,7 +51,7 @@ def _one_outage(rng: Random, link: Link, fragile: str, at_s: float) -> Iterator[
     """The second end goes with the first, while that is down, or just as it catches up."""
     sound = link.b if fragile == link.a else link.a
     ends = [
-        (fragile, rng.choice(rng.choice((_CRASHES, _LOSSES, _LOSSES, ("restart",))))),
+        (fragile, rng.choice(rng.choice((_CRASHES, _LOSSES, _LOSSES, ("restart", "drain"))))),
         (sound, rng.choice((*_CRASHES, *_CRASHES, "restart"))),
     ]
     for node, action in rng.sample(ends, 2) if rng.random() < 0.8 else some_of(rng, ends)[:1]:
@@ -59,6 +60,8 @@ def _one_outage(rng: Random, link: Link, fragile: str, at_s: float) -> Iterator[
             value = round(log_uniform(rng, 0.001, 3), 4)
         elif action in NODE_MOVES:
             value = rng.choice((REBOOTS, IS_PAUSED, RUNS_ON))
+        elif action == "drain":
+            for_s, value = for_s + _DRAINS_S, MOVES
         yield Fault(at_s, action, node, for_s, value)
         lag_s = rng.choice((0, 0, rng.uniform(0, for_s), for_s + log_uniform(rng, 0.001, 0.3)))
         at_s = round(at_s + lag_s, 5)

@@ -10,7 +10,7 @@ from random import Random
 
 from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
-from entlink.lab.usage_check import disagreements
+from entlink.lab.usage_check import disagreements, in_doubt_by
 from entlink.lab.virtual.bills import Bill, bill
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.node import NodeProcess
@@ -19,7 +19,8 @@ from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
 from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost, log_uniform
 from entlink.lab.virtual.search.tickets import wrong_bills
-from entlink.model.names import ends_of
+from entlink.model.names import ends_of, link_name, origin_of
+from entlink.model.tickets import parse_ticket
 from entlink.model.time import SECOND
 from entlink.records.recorder import Batch
 from entlink.wire.queries import Certainty, Coverage
@@ -49,6 +50,7 @@ class RecordChecks:
         self._admitted: dict[str, tuple[str, int]] = {}
         """The link and time of each acknowledged order, as its node had them at that moment."""
         self._unsafe: list[str] = []
+        self._in_doubt: dict[str, str] = {}  # the link of each such ticket
         cluster.observers.append(self._observe)
         cluster.recorders[0].watch = self._check_copies
 
@@ -89,6 +91,9 @@ class RecordChecks:
         yield from (Failure(kind, f"store {store}, {fault}: {detail}") for kind, detail in failures)
 
     def _observe(self, record: records.HistoryRecord) -> None:
+        for name in in_doubt_by(record):
+            if ticket := parse_ticket(name):
+                self._in_doubt[name] = link_name(origin_of(name), ticket.peer)
         if isinstance(record, records.Acknowledged):
             ends = (
                 link.end for core in self._cluster.nodes[record.node].cores for link in core.links
@@ -131,6 +136,8 @@ class RecordChecks:
         for link in () if _has_jumps(self._case) else self._cluster.links:
             state = found.links[link].state if link in found.links else "unavailable"
             sound = _sound_states(self._cluster, link, is_set_back=is_set_back)
+            if link in self._in_doubt.values():
+                sound.add("incomplete")
             if link not in lossy and state not in sound:
                 yield "needless_gap", f"{link} is {found.links.get(link)}"
 
@@ -144,7 +151,7 @@ class RecordChecks:
         for name, (link, at_ms) in self._admitted.items():
             known = found.links.get(link)
             is_named = not self._is_exact(known) if has_jumps else _is_in_doubt(known, at_ms)
-            if not (billed[name] or (link in lossy and is_named)):
+            if not (billed[name] or ((link in lossy or name in self._in_doubt) and is_named)):
                 yield "unnamed_gap", f"{name} of {at_ms} ms has no row, in {found.links.get(link)}"
         told = defaultdict[str, set[str]](set)
         for record in self._cluster.history:

@@ -1,0 +1,126 @@
+"""The lead's ticket books in one epoch: when it opens and closes them, and who gets a ticket."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from hashlib import shake_128
+
+from entlink.link.history.replica import Replica
+from entlink.link.tickets.notes import TicketNotes
+from entlink.model.counts import count_down
+from entlink.model.limits import MAX_BOOKS_PER_APPLICATION, MAX_BOOKS_PER_LINK
+from entlink.model.names import flow_of
+from entlink.model.tickets import (
+    BOOK_TICKETS,
+    MAX_NUMBER,
+    TICKET_PAIRS,
+    may_use_ticket,
+    parse_ticket,
+)
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Request
+from entlink.wire.records import BooksClosed, Epoch, Ticket, TicketBook
+
+LABELS = bytes(byte & 3 for byte in range(256))
+"""Translates random bytes to Bell labels."""
+
+
+def labels_of(book: TicketBook, number: int, count: int) -> bytes:
+    """They follow from the pairs' IDs, so the book fixes them too."""
+    seed = b"%d %d" % (book.nonce, book.seq_of(number))
+    return shake_128(seed).digest(count).translate(LABELS)
+
+
+@dataclass(slots=True)
+class _Issued:
+    book: TicketBook
+    opened_at: int
+    is_safe: bool = False
+    used: set[int] = field(default_factory=set)
+
+
+class Issuer:
+    def __init__(
+        self, replica: Replica, notes: TicketNotes, epoch: Epoch, set_aside: Callable[[int], int]
+    ) -> None:
+        """`set_aside` takes so many of the epoch's pair numbers, and returns the first."""
+        self._replica = replica
+        self._notes = notes
+        self._epoch = epoch
+        self._set_aside = set_aside
+        self._count = 0
+        self._by_number: dict[int, _Issued] = {}
+        self._by_lane: dict[str, list[_Issued]] = {}
+        self._by_flow: Counter[str] = Counter()
+
+    def covers(self, ticket: Ticket) -> bool:
+        id = parse_ticket(ticket.name)
+        return id is not None and self._book_for(ticket, id.number) is not None
+
+    def use(self, request: Request, count: int, now: int) -> tuple[int, int, bytes] | None:
+        """As `Tickets.use`. A lane's next book is opened while half of the last is left."""
+        ticket = request.ticket
+        if (id := parse_ticket(ticket.name)) is None or not may_use_ticket(ticket.terms):
+            return None
+        number, lane = id.number, ticket.name.rpartition(".")[0]
+        books = self._by_lane.get(lane)
+        if not books or books[-1].book.end - number <= BOOK_TICKETS // 2:
+            self._renew(lane, number, request, now)
+        if count != ticket.terms.pairs or (issued := self._book_for(ticket, number)) is None:
+            return None
+        book = issued.book
+        issued.used.add(number)
+        self._notes.raise_to(number - book.first + 1, book, True)
+        return book.number, book.seq_of(number), labels_of(book, number, count)
+
+    def is_safe(self, book: TicketBook) -> None:
+        if issued := self._by_number.get(book.number):
+            issued.is_safe = True
+
+    def close(self, closing: BooksClosed) -> None:
+        closed = [each for each in self._by_number.values() if closing.closes(each.book)]
+        for issued in closed:
+            lane = issued.book.lane
+            del self._by_number[issued.book.number]
+            count_down(self._by_flow, flow_of(lane))
+            self._by_lane[lane].remove(issued)
+            if not self._by_lane[lane]:
+                del self._by_lane[lane]
+        if closed or closing.clears:
+            self._replica.publish(closing, Pace.TWICE)
+
+    def close_older(self, opened_by: int) -> None:
+        books = self._by_number.values()
+        if books and next(iter(books)).opened_at <= opened_by:
+            last = max(each.book.number for each in books if each.opened_at <= opened_by)
+            self.close(BooksClosed("", last))
+
+    def _book_for(self, ticket: Ticket, number: int) -> _Issued | None:
+        for issued in self._by_lane.get(ticket.name.rpartition(".")[0], ()):
+            book, terms = issued.book, ticket.terms
+            if book.first <= number < book.end and issued.is_safe and number not in issued.used:
+                is_theirs = book.receiver == ticket.receiver and book.app_id == ticket.app_id
+                fits = may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
+                return issued if is_theirs and fits else None
+        return None
+
+    def _renew(self, lane: str, number: int, request: Request, now: int) -> None:
+        books, flow = self._by_lane.get(lane, []), flow_of(lane)
+        first = max([number + 1, *(each.book.end for each in books)])
+        if spent := [each.book.number for each in books if each.book.end <= number]:
+            self.close(BooksClosed(f"{lane}.", max(spent)))
+        count = len(self._by_number) + len(self._replica.book.shelf.doubts)
+        if count >= MAX_BOOKS_PER_LINK or self._by_flow[flow] >= MAX_BOOKS_PER_APPLICATION:
+            return
+        if (end := first + BOOK_TICKETS) > MAX_NUMBER:
+            return
+        self._count += 1
+        epoch, ticket = self._epoch, request.ticket
+        pairs = epoch.number, epoch.nonce, self._set_aside(BOOK_TICKETS * TICKET_PAIRS)
+        parties = ticket.app_id, request.lifeline, ticket.receiver
+        book = TicketBook(self._count, lane, first, end, *parties, *pairs)
+        issued = self._by_number[book.number] = _Issued(book, now)
+        self._by_lane.setdefault(lane, []).append(issued)
+        self._by_flow[flow] += 1
+        self._notes.begin(book, True)
+        self._replica.publish(book, Pace.LATER)  # It leaves with the order.

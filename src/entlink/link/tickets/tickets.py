@@ -1,0 +1,175 @@
+"""One end's part in the life of its link's ticket books.
+
+    opened -> safe -> closed, by the lead or with its epoch
+                   -> in doubt, if both ends crashed first -> cleared by its client -> dropped
+
+An end that leaves a session closes the epoch, as it has every order that the books have served.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from entlink.link.history.entries import EpochClosed
+from entlink.link.history.replica import Replica
+from entlink.link.tickets import doubts
+from entlink.link.tickets.issuer import Issuer
+from entlink.link.tickets.notes import TicketNotes
+from entlink.model.tickets import TICKET_PAIRS
+from entlink.model.time import NEVER
+from entlink.wire.channel import Channel, Pace
+from entlink.wire.peer_messages import Request, Shelved
+from entlink.wire.records import (
+    STAMP_BITS,
+    BooksClosed,
+    Doubt,
+    Doubts,
+    Epoch,
+    Record,
+    Ticket,
+    TicketBook,
+    TicketFact,
+)
+
+
+class Tickets:
+    def __init__(self, replica: Replica, peer: Channel, notes: Callable[[], TicketNotes]) -> None:
+        self.restoring: set[str] = set()
+        """The tickets that this end has asked the lead to restore, in this epoch."""
+        self._replica, self._book, self._shelf = replica, replica.book, replica.book.shelf
+        self._peer = peer
+        self._notes = notes
+        self._issuer: Issuer | None = None
+        self._may_issue = False
+        self._served = 0  # the latest epoch of this session
+        self._theirs: Shelved | None = None
+        self._has_open_gap = False
+        self._doubted_at: dict[int, int] = {}  # by epoch, when this process first had its doubts
+
+    # An order's steps
+
+    def covers(self, ticket: Ticket) -> bool:
+        """At the lead: whether the order would have a ticket, if one grant had all its pairs."""
+        return self._issuer is not None and self._issuer.covers(ticket)
+
+    def use(self, request: Request, count: int, now: int) -> tuple[int, int, bytes] | None:
+        """The lead admits an order whose first grant has so many pairs.
+
+        If it has a ticket, this returns its book, the number of its first pair and their labels.
+        """
+        return self._issuer.use(request, count, now) if self._issuer and self._may_issue else None
+
+    def note(self, record: Record) -> None:
+        """The follower takes an order on a ticket, and has yet to arm it or to answer."""
+        assert record.grant is not None
+        book = self._shelf.open[record.book]
+        self._notes().raise_to((record.grant.seq - book.seq) // TICKET_PAIRS + 1, book, False)
+
+    # Doubts
+
+    def is_barred(self, name: str) -> bool:
+        """Whether this ticket may have made an order that no disk has, and so can make no other."""
+        return bool(self._shelf.doubts) and self._shelf.doubt_over(name) is not None
+
+    def doubt_of(self, name: str) -> Doubt | None:
+        """A record overrules a doubt."""
+        doubt = self._shelf.doubt_over(name) if self._shelf.doubts else None
+        return doubt if doubt and not (doubt.is_cleared or self._book.has(name)) else None
+
+    def amend(self, doubt: Doubt) -> None:
+        self._replica.publish(Doubts([doubt]), Pace.TWICE)
+
+    def judge(self, *, is_cold: bool) -> None:
+        """The lead calls this after a merge. An end that has kept running lacks no order."""
+        assert self._theirs is not None
+        mine, theirs = self._shelved(), self._theirs
+        known = doubts.merged(mine.doubts + theirs.doubts)
+        books = [b for b in doubts.unclosed(mine, theirs) if is_cold and b.key not in known]
+        new = [*doubts.in_doubt(books, self._book, self._used_end)]
+        if known or new:
+            is_gap = bool(new) or self._has_open_gap or theirs.has_open_gap
+            self._replica.publish(Doubts([*known.values(), *new], is_gap), Pace.LATER)
+
+    def judge_alone(self) -> None:
+        """The link has been removed, and its other end will close nothing."""
+        if books := [*self._shelf.open.values()]:
+            if new := [*doubts.in_doubt(books, self._book, self._used_end)]:
+                self._replica.save(Doubts(new, is_gap=True))
+            self._replica.save(BooksClosed())
+
+    # Sessions and epochs
+
+    @property
+    def has_open_books(self) -> bool:
+        """Whether either disk may have one."""
+        return bool(self._shelf.open) or self._replica.has_unsafe(BooksClosed)
+
+    def leave(self) -> None:
+        """This end takes no more orders in this session."""
+        if self._served:
+            self._replica.save(EpochClosed(self._served))
+        self._served, self._issuer = 0, None
+
+    def new_session(self) -> None:
+        """Call before the catch-up begins."""
+        self.leave()
+        self._theirs = None
+        self._has_open_gap = bool(self._shelf.doubts) and self._book.covered.lost_ms == NEVER
+        if self._peer.session and not self._book.leads:
+            self._peer.send(self._shelved())
+
+    def peer_has(self, shelved: Shelved, _: int) -> None:
+        self._theirs = shelved
+
+    def enter(self, epoch: Epoch, set_aside: Callable[[int], int] | None = None) -> None:
+        """This end logs a new epoch. The lead says how it sets pair numbers aside."""
+        self._served = epoch.number
+        self._issuer = set_aside and Issuer(self._replica, self._notes(), epoch, set_aside)
+
+    def allow(self, may_issue: bool) -> None:
+        if self._may_issue and not may_issue:
+            self.close(BooksClosed())
+        self._may_issue = may_issue
+
+    def close(self, closing: BooksClosed) -> None:
+        if self._issuer:
+            self._issuer.close(closing)
+
+    def keep_house(self, retention_ns: int, now: int) -> bool:
+        """Returns whether the link may have something to send.
+
+        A book is closed before any of its orders can expire. A doubt lasts as long as an order.
+        """
+        facts, book = self._replica.facts, self._book
+        if self._issuer:
+            self._issuer.close_older(now - retention_ns // 2)
+        if self._shelf.doubts and (self._issuer or self._replica.is_alone):
+            expired = book.marks.forgotten_through >> STAMP_BITS
+            for doubt in self._shelf.all_doubts():
+                since = self._doubted_at.setdefault(doubt.epoch, now)
+                if doubt.epoch <= expired or now - since >= retention_ns:
+                    self.amend(replace(doubt, is_over=True))
+        return facts != self._replica.facts
+
+    # Facts
+
+    def receive(self, fact: TicketFact, _: int) -> None:
+        if type(fact) is TicketBook:
+            self._notes().begin(fact, False)
+        self._replica.receive(fact)
+
+    def is_safe(self, fact: TicketFact, closed: Callable[[BooksClosed], None]) -> None:
+        if type(fact) is BooksClosed:
+            closed(fact)
+        elif type(fact) is TicketBook and self._issuer:
+            self._issuer.is_safe(fact)
+
+    def _used_end(self, book: TicketBook) -> int:
+        used = self._notes().used(book, self._book.leads)
+        return book.end if used is None else min(book.end, book.first + used)
+
+    def _shelved(self) -> Shelved:
+        shelf = self._shelf
+        books = [replace(book, end=self._used_end(book)) for book in shelf.open.values()]
+        past = shelf.closed_through, self._book.marks
+        return Shelved(books, shelf.all_doubts(), *past, self._has_open_gap)

@@ -1,0 +1,156 @@
+"""What the clients of one link do about their ticket books, and what they hear of any in doubt."""
+
+from msgspec.structs import replace
+
+from entlink.link.end import End
+from entlink.link.history.replica import SERVING
+from entlink.link.order import LinkOrder
+from entlink.model.limits import MAX_PARKED, SILENT_HOLDER_NS, VERDICT_GRACE_NS
+from entlink.model.names import MADE_UP, app_of, flow_of, origin_of, pair_prefix
+from entlink.model.orders import REASONS_OF_ABSENCE, Reason
+from entlink.model.tickets import TICKET_PAIRS, lane_prefix, may_use_ticket
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import CloseBooks, Restore
+from entlink.wire.records import RECEIVER, Accepted, BooksClosed, Doubt, RecordedVerdict
+
+
+class DoubtedTickets:
+    def __init__(self, end: End, clients: Clients) -> None:
+        self._end = end
+        self._shelf = end.book.shelf
+        self._clients = clients
+        self._retiring: dict[ClientConnection, dict[str, int]] = {}  # each `ref`, by its lane
+        self._told: dict[tuple[int, int], ClientConnection] = {}  # who has each notice
+
+    def status(self, connection: ClientConnection, name: str) -> client.Status | None:
+        """Only the ticket's two applications and an operator are told of its doubt."""
+        if (doubt := self._end.tickets.doubt_of(name)) is None:
+            return None
+        if not (self._is_party(connection, doubt) or self._clients.is_operator(connection)):
+            return None
+        found = client.Status(name, "unconfirmed", None, Reason.IN_DOUBT)
+        found.peer, found.receiver, found.doubted = self._end.config.peer, doubt.book.receiver, True
+        return found
+
+    def restore(self, connection: ClientConnection, said: client.Verdict, now: int) -> bool:
+        """Returns whether the verdict now waits for the lead. An end that is alone cannot stamp."""
+        end, name, terms = self._end, said.order, said.terms
+        doubt = end.tickets.doubt_of(name)
+        if not (doubt and terms and self._is_party(connection, doubt)) or end.replica.is_alone:
+            return False
+        is_holder = name.startswith(_lanes_of(connection, said.client))
+        fits = not terms.objection and may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
+        if not (is_holder and fits):
+            return False
+        verdict = RecordedVerdict("fulfilled")
+        if said.outcome == "failed":
+            is_true = said.reason and said.reason not in REASONS_OF_ABSENCE
+            reason = said.reason if is_true else Reason.HISTORY_LOST
+            verdict = RecordedVerdict("failed", reason, may_be_refused=said.submitted is not None)
+        end.tickets.restoring.add(name)
+        end.role.tell(Restore(name, terms, said.placed, verdict), now)
+        return True
+
+    def restored(self, order: LinkOrder) -> None:
+        """The order's row names its receiver, if that has the pairs."""
+        app = self._clients.config.applications.get(order.app)
+        if order.side == RECEIVER and app and not order.record.failure:
+            self._end.replica.publish(Accepted(order.name, (), receiver_id=app.id), Pace.LATER)
+
+    def retire(self, connection: ClientConnection, request: client.Retire, now: int) -> None:
+        waiting = self._retiring.setdefault(connection, {})
+        lane = f"{connection.flow}/{lane_prefix(connection.client, request.peer, request.lane)}"
+        if len(waiting) >= MAX_PARKED or lane in waiting:
+            connection.send(client.Error("busy", "earlier lanes are still retiring", request.ref))
+        else:
+            waiting[lane] = request.ref
+            self._close(CloseBooks(lane, clears=True), now)
+
+    def closed(self, closing: BooksClosed) -> None:
+        """Both disks have this."""
+        if closing.clears:
+            flow, _, id = closing.lanes.rpartition("/")
+            holder = self._clients.find(app_of(flow), id.partition(MADE_UP)[0])
+            if holder and (ref := self._retiring.get(holder, {}).pop(closing.lanes, -1)) >= 0:
+                holder.send(client.Ok(ref))
+
+    def hung_up(self, connection: ClientConnection, now: int) -> bool:
+        """A client begins new lanes with each connection. Returns whether it had open books."""
+        self._retiring.pop(connection, None)
+        books, lanes = self._shelf.open.values(), _lanes_of(connection)
+        if has_books := any(book.lane.startswith(lanes) for book in books):
+            self._close(CloseBooks(lanes), now)
+        return has_books
+
+    def ask_again(self, now: int) -> None:
+        """The lead has ignored what it was asked between epochs."""
+        self._end.tickets.restoring.clear()
+        for lane in [lane for waiting in self._retiring.values() for lane in waiting]:
+            self._close(CloseBooks(lane, clears=True), now)
+        self.tell_receivers()
+
+    def tell_receivers(self) -> None:
+        """One client of the receiver has each notice, until it has noted that or is gone."""
+        end, earlier, self._told = self._end, self._told, {}
+        for doubt in self._shelf.all_doubts() if end.replica.caught_up else ():
+            book = doubt.book
+            if doubt.is_noted or origin_of(book.lane) != end.config.peer:
+                continue
+            if (told := earlier.get(book.key)) and not told.closed:
+                self._told[book.key] = told
+                continue
+            for each in self._clients.accepting(book.receiver, f"{book.lane}.{doubt.tickets[0]}"):
+                if each.acceptance and each.acceptance.doubts:
+                    self._told[book.key] = each
+                    tickets = end.config.peer, book.lane, list(doubt.tickets)
+                    pairs = pair_prefix(end.link, book.epoch, book.nonce), book.seq
+                    each.send(client.Doubt(*tickets, *pairs, book.first, TICKET_PAIRS))
+                    break
+
+    def noted(self, connection: ClientConnection, noted: client.Noted) -> None:
+        end = self._end
+        for doubt in self._shelf.all_doubts():
+            book = doubt.book
+            is_theirs = book.receiver == connection.app and origin_of(book.lane) == noted.peer
+            pairs = pair_prefix(end.link, book.epoch, book.nonce), book.seq
+            if is_theirs and pairs == (noted.prefix, noted.seq) and not doubt.is_noted:
+                end.tickets.amend(replace(doubt, is_noted=True))
+
+    def keep_house(self, listening_since: int, now: int) -> None:
+        """A holder is waited for as after a sealed order."""
+        self.tell_receivers()
+        end, waited_ns = self._end, now - listening_since
+        for doubt in self._shelf.all_doubts() if waited_ns >= VERDICT_GRACE_NS else ():
+            flow, _, id = doubt.book.lane.rpartition("/")
+            if doubt.is_given_up or doubt.is_cleared:
+                continue
+            if origin_of(flow) == end.config.peer:
+                is_lost = end.replica.is_alone and waited_ns >= SILENT_HOLDER_NS
+            elif (lives := end.host.is_alive(doubt.book.lifeline)) is False:
+                is_lost = True
+            else:
+                is_paused = lives and not self._clients.find(app_of(flow), id.partition(MADE_UP)[0])
+                is_lost = waited_ns >= SILENT_HOLDER_NS and not is_paused
+            if is_lost:
+                end.tickets.amend(replace(doubt, is_given_up=True))
+
+    def _close(self, wish: CloseBooks, now: int) -> None:
+        end = self._end
+        if not end.replica.is_alone:
+            end.role.tell(wish, now)
+        elif end.replica.state is SERVING:
+            end.replica.publish(BooksClosed(wish.lanes, clears=wish.clears), Pace.LATER)
+
+    def _is_party(self, connection: ClientConnection, doubt: Doubt) -> bool:
+        book, app = doubt.book, self._clients.config.applications.get(connection.app)
+        if origin_of(book.lane) == self._end.config.peer:
+            return book.receiver == connection.app
+        return flow_of(book.lane) == connection.flow and bool(app and app.owns(book.app_id))
+
+
+def _lanes_of(connection: ClientConnection, client_id: str | None = None) -> str:
+    """What the names of all this client's tickets begin with."""
+    return f"{connection.flow}/{client_id or connection.client}{MADE_UP}"
