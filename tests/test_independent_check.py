@@ -72,7 +72,7 @@ def test_tickets_keep_their_promises_and_forgeries_are_caught(tmp_path):
     exercised = "3.34 a holder's verdict stands", "3.35 unused tickets stay so"
     records = sound_records(tmp_path, exercised, 6, 5, fault_gap_s=0.5, link_count=1)
 
-    planted = "3.32", "3.33", "3.34", "3.35"
+    planted = "3.32", "3.33", "3.34", "3.35", "3.36", "3.8"
     forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check in planted]
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()

@@ -52,6 +52,45 @@ def a_ticket_in_doubt_after_a_crash_and_a_planned_stop(f: Forger):
     _only_faults(f, {}, {"planned": True})
 
 
+def _notice(f: Forger, order: Order, times: int = 1, name: str = "") -> None:
+    entry = order.receiver["incoming"][0]
+    span = min(order.requester.got), max(order.requester.got)
+    notice = {"kind": "notice", "peer": order.client.node, "orders": {name or order.id: span}}
+    for _ in range(times):
+        f.add(entry, **notice)
+
+
+@forgery("3.33")
+def a_notice_with_no_crash(f: Forger):
+    _notice(f, next(_tickets(f)))
+    f.forget_faults()
+
+
+@forgery("3.36")
+def a_notice_that_is_shown_twice(f: Forger):
+    _notice(f, next(_tickets(f)), times=2)
+
+
+@forgery("3.36")
+def a_notice_of_another_applications_book(f: Forger):
+    order = next(_tickets(f))
+    _notice(f, order, name=order.id.replace(f"/{order.client.app}/", "/other/"))
+
+
+@forgery("1.5")
+def a_pair_that_only_another_tickets_notice_reports(f: Forger):
+    order = next(order for order in _tickets(f) if not order.receiver.was_killed)
+    _notice(f, order, name=f"{order.id}999")
+    f.remove(order.receiver["pairs"])
+    f.forget_faults()
+
+
+@forgery("3.8")
+def a_ticket_that_loses_its_history_with_no_crash(f: Forger):
+    f.edit(next(_tickets(f)).outcome, state="failed", reason="history_lost")
+    f.forget_faults()
+
+
 @forgery("3.34")
 def a_verdict_that_is_not_restored(f: Forger):
     f.edit(_last_look_up(f), **DOUBT)

@@ -41,6 +41,8 @@ class Client:
     closed_at: int = FOREVER
     has_closed: bool = False  # `close` returned, and its list is on record
     connections: list[tuple[int, bool]] = field(default_factory=list)  # when it gained or lost one
+    notices: list[dict] = field(default_factory=list)  # of books in doubt
+    takes_notices: bool = True
 
     @property
     def left_at(self) -> int:
@@ -203,6 +205,7 @@ class History:
         self.ends: dict[tuple[str, str, str], End] = defaultdict(End)  # by order, node and app
         self._sessions: dict[str, Client] = {}
         self._lines: dict[str, list[dict]] = defaultdict(list)
+        self._noticed: dict[tuple[str, str, str], list] = defaultdict(list)  # keyed as `ends`
         self._forgettings: list[dict] = []
         self._waits = defaultdict(lambda: defaultdict(Waits))  # by link and clock, then by part
         self._crowdings: list[tuple[int, int]] = []  # each one's end and start, in order
@@ -231,6 +234,11 @@ class History:
         """Those that touched its link or either of its applications."""
         faults = self.faults_during(order.link, order.client.clock, start, end)
         return [fault for fault in faults if fault.get("app", order.client.app) == order.client.app]
+
+    def is_noticed(self, order: Order, node: str, pair_id: str) -> bool:
+        """Whether the notice of a book has told that end that the pair is in doubt."""
+        spans = self._noticed.get((order.id, node, order.client.app), ())
+        return any(first <= pair_id <= last for first, last in spans)
 
     def lives(self, node: str, app: str) -> list[Client]:
         return [client for client in self.clients if (client.node, client.app) == (node, app)]
@@ -308,6 +316,12 @@ class History:
             elif entry["kind"] == "session":
                 client.session = entry["session"]
                 self._sessions[client.session] = client
+            elif entry["kind"] == "notice":
+                client.notices.append(entry | {"client": client})
+                for name, span in entry["orders"].items():
+                    self._noticed[name, client.node, client.app].append(span)
+            elif entry["kind"] == "takes_no_notices":
+                client.takes_notices = False
             elif entry["kind"] == "closing":
                 client.closed_at = entry["t"]
             elif entry["kind"] == "closed":

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from . import odds
 from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
+from .tickets import may_be_in_doubt
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
 HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload", "recalibrate")
@@ -28,7 +29,7 @@ def check(history: History, findings: Findings) -> None:
         _one_outcome(order, findings)
         _consistent(order, history, findings)
         _fulfilment(order, history, findings)
-        _remembered(order, findings)
+        _remembered(order, history, findings)
         _cancelling_works(order, history, findings)
         _waits_for_its_holder(order, history, findings)
         _fulfilled_loses_nothing(order, history, findings)
@@ -247,7 +248,7 @@ def _fulfilment(order: Order, history: History, findings: Findings) -> None:
             findings.expect("3.10 together", set(sizes) <= {0, wanted}, (order.id, node, sizes))
 
 
-def _remembered(order: Order, findings: Findings) -> None:
+def _remembered(order: Order, history: History, findings: Findings) -> None:
     """Once all is quiet, both ends know how an acknowledged order ended."""
     if order.answer != "acknowledged":
         return
@@ -255,7 +256,8 @@ def _remembered(order: Order, findings: Findings) -> None:
         for entry in end["lookup"] + end["outcome"]:
             if entry.get("asked", entry["t"]) < order.placing["t"] and order.is_passed_on:
                 continue  # An operator can ask before the order has arrived.
-            known = entry["state"] != "unknown" and entry.get("reason") != "history_lost"
+            is_lost = entry.get("reason") == "history_lost" and not may_be_in_doubt(order, history)
+            known = entry["state"] != "unknown" and not is_lost
             if entry.get("final") and order.client.finished:
                 known &= entry["state"] not in ("running", "catching_up")
             evidence = order.id, node, entry["kind"], entry["state"], entry.get("reason")

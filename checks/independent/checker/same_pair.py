@@ -7,6 +7,7 @@ from .findings import Findings
 from .history import RECOVERY, SECOND, End, History, Order
 from .outcomes import HARMLESS
 from .succession import is_reused
+from .tickets import may_be_in_doubt
 from .truth import Truth, link_of
 from .voids import positions
 
@@ -88,15 +89,27 @@ def _reported_at_both_ends(order: Order, history: History, findings: Findings) -
         unseen = other.was_killed or (not other.entries and [c.finished for c in lives] != [True])
         for pair_id, pair in end.got.items():
             where = order.id, pair_id, f"got at {node}"
-            reported = pair_id in other.reported
-            findings.expect("1.5 reported at both ends", reported, where, unseen)
+            reported = pair_id in other.reported or history.is_noticed(order, other_node, pair_id)
+            is_excused = not reported and (unseen or _may_miss_a_notice(order, other, history))
+            findings.expect("1.5 reported at both ends", reported, where, is_excused)
             if reported and pair_id not in other.got:
                 told = pair["position"] in end.void_positions
-                findings.expect("1.6 a lost pair is void", told, where, unseen)
+                told |= history.is_noticed(order, node, pair_id)
+                is_excused = not told and (unseen or _may_miss_a_notice(order, end, history))
+                findings.expect("1.6 a lost pair is void", told, where, is_excused)
         if end.void_positions:
             lost = {pair["position"] for pair in other.reports if pair["lost"]}
             wrong = sorted(end.void_positions - lost)
+            if wrong and may_be_in_doubt(order, history):  # 1.17 judges those that are sure.
+                wrong = []
             findings.expect("1.7 only lost pairs are void", not wrong, (order.id, wrong), unseen)
+
+
+def _may_miss_a_notice(order: Order, end: End, history: History) -> bool:
+    """It may have gone to a life that was killed, and one with an earlier manual gets none."""
+    lives = history.lives(order.submit["peer"], order.client.app)
+    is_deaf = any(not (life.takes_notices and life.finished) for life in lives)
+    return end is order.receiver and is_deaf and may_be_in_doubt(order, history)
 
 
 def _increasing(order: Order, findings: Findings) -> None:

@@ -94,11 +94,29 @@ def _states_are_true(reading: dict, history: History, findings: Findings) -> Non
         is_cold = tickets.restarted_together(link, history, history.faults)
         allowed = {"complete", "presumed"} if is_cold else {"complete"}
         state = links.get(link, {}).get("state")
-        findings.expect(check, state in allowed, (where, link, links.get(link)))
+        is_doubt = is_cold and _has_gaps_of_crashes(links.get(link, {}), reading, history)
+        holds = state in allowed or (is_doubt and tickets.is_doubt_seen(link, history))
+        # A notice can go to a life that is then killed, or wait for a receiver that takes none.
+        lives = (client for client in history.clients if client.node in link.split(":"))
+        is_unseen = is_doubt and not all(life.takes_notices and life.finished for life in lives)
+        findings.expect(check, holds, (where, link, links.get(link)), is_unseen)
     statuses = {EXIT_STATUS.get(link["state"], 1) for link in links.values()}
     status = min(statuses - {0}, default=0)
     holds = reading["status"] == status and usage["complete"] == (status == 0)
     findings.expect(check, holds, (where, "exit status", reading["status"]))
+
+
+def _has_gaps_of_crashes(link: dict, reading: dict, history: History) -> bool:
+    """Whether it has gaps, and each takes in a restart of an end, as that of a doubt does."""
+    restarts = [
+        (reading["wall_ms"] + fault["t"] / MS, reading["wall_ms"] + fault["end"] / MS)
+        for fault in history.faults
+        if fault["action"] in RESTARTS and fault["target"] in link.get("link", "").split(":")
+    ]
+    gaps = [(rows.ms_of(gap["from"]), rows.ms_of(gap["to"])) for gap in link.get("gaps", ())]
+    return bool(gaps) and all(
+        any(a <= end and start <= b for a, b in restarts) for start, end in gaps
+    )
 
 
 def _refusals_are_counted(

@@ -1,13 +1,15 @@
 """Tickets: the IDs that a client makes up for short stored orders, whether it uses them or not."""
 
 import re
+from collections import Counter
 
 from .findings import Findings
-from .history import MS, RESTARTS, History, Order
+from .history import MS, RESTARTS, Client, History, Order
 from .rows import ms_of
 
 TICKET = re.compile(r"(?P<node>[^/]+)/(?P<app>[^/]+)/[^~]+~(?P<peer>[^~]+)~\d+\.\d+")
 IN_DOUBT = "in_doubt"
+UNSYNCED = 10_000 * MS  # for so long, overlapping faults can keep an order from the disks
 
 
 def check(history: History, findings: Findings) -> None:
@@ -18,6 +20,51 @@ def check(history: History, findings: Findings) -> None:
     for name, lookups in unused(history).items():
         _doubts(name, lookups, None, history, findings)
         _stays_unused(name, lookups, findings)
+    for client in history.clients:
+        _notices(client, history, findings)
+
+
+def may_be_in_doubt(order: Order, history: History) -> bool:
+    """Whether it is a ticket, and both ends may have crashed before a disk had it."""
+    if not TICKET.fullmatch(order.id):
+        return False
+    crashes = [f for f in _crashes(history) if f["t"] < order.deadline + UNSYNCED]
+    is_hit = restarted_together(order.link, history, crashes, order.submit["t"])
+    return is_hit or not history.faults_known
+
+
+def is_doubt_seen(link: str, history: History) -> bool:
+    """Whether any application was told of a ticket in doubt on it."""
+    names = [name for c in history.clients for notice in c.notices for name in notice["orders"]]
+    for (name, _, _), end in history.ends.items():
+        if any(e.get("reason") == IN_DOUBT for e in end["lookup"] + end["outcome"]):
+            names.append(name)
+    return any(_link_of(name) == link for name in names)
+
+
+def _crashes(history: History) -> list[dict]:
+    return [fault for fault in history.faults if not fault.get("planned")]
+
+
+def _link_of(name: str) -> str | None:
+    form = TICKET.fullmatch(name)
+    return form and ":".join(sorted((form["node"], form["peer"])))
+
+
+def _notices(client: Client, history: History, findings: Findings) -> None:
+    """Every application of the load orders from its namesakes."""
+    told = Counter()
+    for notice in client.notices:
+        forms = [TICKET.fullmatch(name) for name in notice["orders"]]
+        senders = {form and form.group("node", "app", "peer") for form in forms}
+        told.update((name, span[0]) for name, span in notice["orders"].items())
+        holds = senders == {(notice["peer"], client.app, client.node)} and max(told.values()) == 1
+        evidence = client.name, min(notice["orders"], default=None), senders
+        findings.expect("3.36 one notice, to its receiver", holds, evidence)
+        link = ":".join(sorted((client.node, notice["peer"])))
+        crashes = [fault for fault in _crashes(history) if fault["t"] < notice["t"]]
+        holds = restarted_together(link, history, crashes)
+        findings.expect("3.33 doubt needs two crashes", holds, evidence, not history.faults_known)
 
 
 def unused(history: History) -> dict[str, list[dict]]:
@@ -56,12 +103,11 @@ def _doubts(
     name: str, reports: list[dict], placed: int | None, history: History, findings: Findings
 ) -> None:
     """An order that was placed can also be `unconfirmed` as its holder was lost."""
-    form = TICKET.fullmatch(name)
-    link = ":".join(sorted((form["node"], form["peer"])))
+    link = _link_of(name)
     for entry in reports:
         is_doubt = entry.get("reason") == IN_DOUBT
         is_doubt |= placed is None and entry["state"] == "unconfirmed"
-        crashes = [f for f in history.faults if f["t"] < entry["t"] and not f.get("planned")]
+        crashes = [fault for fault in _crashes(history) if fault["t"] < entry["t"]]
         holds = not is_doubt or restarted_together(link, history, crashes, placed or 0)
         findings.expect("3.33 doubt needs two crashes", holds, name, not history.faults_known)
 

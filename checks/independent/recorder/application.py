@@ -34,6 +34,7 @@ class Application(ABC):
         earlier = read_earlier(records, stem)
         self.arguments = layout, node, app, records, seed, until, durable
         self.records, self.role, self.is_closing = records, role, False
+        self.is_durable = durable
         self.layout, self.node, self.app, self.until = layout, node, app, until
         self.life = len(earlier)
         self.past = [entry for life in earlier for entry in life]
@@ -55,7 +56,8 @@ class Application(ABC):
         """Connect, pick up what an earlier life left open, and accept orders."""
 
     @abstractmethod
-    async def place(self, order_id: str, peer: str, terms: dict) -> None: ...
+    async def place(self, order_id: str | None, peer: str, terms: dict) -> None:
+        """Without an ID, the client makes one up."""
 
     @abstractmethod
     async def look_up(self, name: str) -> dict | None:
@@ -67,7 +69,7 @@ class Application(ABC):
     @abstractmethod
     def cancel_streams(self) -> None: ...
 
-    def new_id(self, count: int, peer: str, terms: dict) -> str:
+    def new_id(self, count: int, peer: str, terms: dict) -> str | None:
         return f"{self.life}-{count}"
 
     async def live(self) -> None:

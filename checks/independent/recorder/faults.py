@@ -22,6 +22,7 @@ CATCH_UP_S = 3  # of calm on a node's links, before its neighbours may lose thei
 PROCESS_FAULTS = [
     *["kill node", "pause node", "kill station", "kill app"] * 2,
     *["wipe node", "rollback node", "pause station", "pause app"],
+    "kill_both link",
 ]
 HUB_FAULTS = ["kill hub", "pause hub", "wipe hub", "rollback hub"]
 WORKER_FAULTS = ["kill worker", "pause worker"] * 2
@@ -78,11 +79,25 @@ class Faults:
         if what == "worker":
             await self._inject_in_worker(action, target, for_s)
             return
+        if action == "kill_both":  # Their books of tickets are open.
+            await self._restart(target.split(":"), for_s)
+            return
         with self._during(action, target) as name:
             if what == "datagrams":
                 await self._drop(name, action, target, for_s)
             else:
                 await self._upset(action, target, for_s)
+
+    async def _restart(self, parts: list[str], for_s: float) -> None:
+        """It leaves out those that another fault has."""
+        with contextlib.ExitStack() as faults:
+            parts = [part for part in parts if part not in self._busy]
+            for part in parts:
+                faults.enter_context(self._during("kill", part))
+                self._processes[part].kill()
+            await asyncio.sleep(for_s)
+            for part in parts:
+                self._processes[part].start()
 
     async def _inject_in_worker(self, action: str, node: str, for_s: float) -> None:
         if workers := self._processes[node].workers():
@@ -122,7 +137,7 @@ class Faults:
         nodes, stations = list(self._layout.nodes), list(self._layout.stations)
         apps = [name for name in self._processes if "/" in name]
         named = {"node": nodes, "station": stations, "app": apps, "datagrams": nodes + stations}
-        named |= {"hub": [HUB], "worker": nodes}
+        named |= {"hub": [HUB], "worker": nodes, "link": list(self._layout.links)}
         return [name for name in named[what] if name not in self._busy]
 
     def _forget_caught_up(self) -> None:

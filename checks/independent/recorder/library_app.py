@@ -14,6 +14,7 @@ from .application import Application
 from .record import now
 
 CANCELLED, READ_LATE, RETRIED, NEVER_RELEASED = 0.05, 0.03, 0.05, 0.05  # shares of orders
+OWN_IDS = 0.2
 
 
 class LibraryApplication(Application):
@@ -25,6 +26,7 @@ class LibraryApplication(Application):
         self._streams: dict[str, object] = {}
         self._written: dict[str, int] = {}  # for each order, the end of the pairs on record
         self._takes_voids = self.life % 2  # the manual's two ways to keep them, in turn
+        self._last_tickets: dict[str, int] = {}  # by the lanes of this connection
         self._client = await _connect(credential, on_event=self._on_event)
         self.record.write("session", session=self._client.session.client_id)
 
@@ -56,10 +58,34 @@ class LibraryApplication(Application):
         said |= {"lost": _spans(status.lost), "acknowledged": status.acknowledged}
         return said | {"settled": status.settled, "settled_lost": status.settled_lost}
 
-    async def place(self, order_id: str, peer: str, terms: dict) -> None:
+    def new_id(self, count: int, peer: str, terms: dict) -> str | None:
+        """A durable record must be synced before the order leaves, so it needs the name first."""
+        is_own = self.is_durable or self.app == load.HEIR or self.rng.random() < OWN_IDS
+        return super().new_id(count, peer, terms) if is_own else None
+
+    def _record_next_order(self, answer: dict, **submit) -> None:
+        """Its name goes on record once the library has made it up, and before its line is sent."""
+        session = self._client.session
+
+        def place(*arguments, **options):
+            del session.place
+            answer["order"] = name = (order := session.place(*arguments, **options)).name
+            self.record.write("submit", t=answer["submitted"], order=name, **submit)
+            if name.count("~") == 2:
+                lane, _, number = name.rpartition(".")
+                self._last_tickets[lane] = int(number)
+            return order
+
+        session.place = place
+
+    async def place(
+        self, order_id: str | None, peer: str, terms: dict, *, is_offer: bool = False
+    ) -> None:
         bases = load.bases(self.rng)
-        name = await self.submit(order_id, peer, terms, bases)
+        name = order_id and await self.submit(order_id, peer, terms, bases)
         answer = {"order": name, "submitted": now()}
+        if not order_id:
+            self._record_next_order(answer, peer=peer, terms=terms, bases=bases)
         try:
             order = await self._create(self._client, order_id, peer, terms, bases)
         except entlink.Refused as refusal:
@@ -68,22 +94,22 @@ class LibraryApplication(Application):
             answer |= {"chance": quote.chance, "cause": quote.cause}
             self.record.write("answer", **answer, state="refused", reason=refusal.reason)
             if self.rng.random() < CANCELLED:
-                self.spawn(self._cancel_refused(name))
+                self.spawn(self._cancel_refused(answer["order"]))
             if refusal.quote.counter_offers and self.app == "sensor":
                 offer = msgspec.to_builtins(refusal.quote.counter_offers[0].terms)
-                if offer["deadline_ms"] <= 3000 and not order_id.endswith(".offer"):
-                    await self.place(f"{order_id}.offer", peer, offer)
+                if offer["deadline_ms"] <= 3000 and not is_offer:
+                    await self.place(order_id and f"{order_id}.offer", peer, offer, is_offer=True)
             return
         except entlink.Unanswered as error:
             self.record.write("answer", **answer, state="unanswered", reason=error.reason)
-            self.known.append(name)
+            self.known.append(answer["order"])
             return
         self.record.write("answer", **answer, state="acknowledged", chance=order.chance)
         if self.rng.random() < RETRIED:
-            self.spawn(self._retry(name, order_id, peer, terms, bases))
+            self.spawn(self._retry(order.name, order.name.rpartition("/")[2], peer, terms, bases))
         await self._read(order)
 
-    def _create(self, client, order_id: str, peer: str, terms: dict, bases: list):
+    def _create(self, client, order_id: str | None, peer: str, terms: dict, bases: list):
         options = {key: value for key, value in terms.items() if key != "mode"} | {"id": order_id}
         if terms["mode"] == "keep":
             return client.create_keep(peer, self.app, **options)
@@ -251,8 +277,14 @@ class LibraryApplication(Application):
                 self.record.write("took_over", order=event.order.name, position=event.position)
             case "OrderDetached":
                 self.record.write("detached", order=event.order.name)
-            case "Connected" | "Disconnected":
-                self.record.write(type(event).__name__.lower())
+            case "Connected":
+                self.record.write("connected")
+            case "Disconnected":  # The lanes have ended, so their next tickets stay unused.
+                self.record.write("disconnected")
+                self.known += (f"{lane}.{last + 1}" for lane, last in self._last_tickets.items())
+                self._last_tickets.clear()
+            case "TicketsInDoubt":
+                self.record.write("notice", peer=event.peer, orders=event.orders)
             case "PairsReported":
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
                 self._written[event.order.name] = event.block.end

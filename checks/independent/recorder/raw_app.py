@@ -7,7 +7,6 @@ import json
 import math
 import secrets
 import ssl
-from collections import defaultdict
 from dataclasses import dataclass, field
 
 from . import load
@@ -20,7 +19,8 @@ LINE_LIMIT = 1 << 24
 REVIVAL = 30 * SECOND  # for so long, the second manual had a receiver repeat a failure
 LEFT_OUT = 0.3
 CANCELLED_AT_ONCE = 0.03
-MANUALS = (1, 2, 3, 4, 4, 4)  # the releases whose rules a life may keep; 4 is today's
+TICKETS = 6  # the first release that has them
+MANUALS = (1, 2, 3, 4, *[TICKETS] * 4)  # the releases whose rules a life may keep
 SLICE = 100  # of a line's measured pairs, written down before timers get a turn
 ROUNDING = 2 * MS  # by which the event loop can oversleep
 
@@ -45,6 +45,7 @@ class RawOrder:
     reason: str | None = None
     doubted: bool = False
     last_seen: list | None = None  # the position and ID of the last pair, once it is doubted
+    was_in_doubt: bool = False  # The node has said so of its ticket.
 
     @property
     def deadline(self) -> int:
@@ -68,6 +69,14 @@ class RawOrder:
         self.lost[-1] |= {"count": self.lost[-1]["count"] + 1, "last_pair": pair_id}
 
 
+@dataclass
+class Lane:
+    peer: str
+    number: int
+    last: int = 0
+    names: list[str] = field(default_factory=list)  # of the tickets that are used
+
+
 class RawApplication(Application):
     whims = True  # whether it cancels at random, and may keep an earlier manual's rules
 
@@ -78,21 +87,61 @@ class RawApplication(Application):
         self._writer: asyncio.StreamWriter | None = None
         self._manual = self.rng.choice(MANUALS) if self.whims else MANUALS[-1]
         self._settles = False
-        self._client_id, self._lanes = secrets.token_hex(8), itertools.count(1)
-        self._new_lanes()
+        self._client_id, self._lane_numbers = secrets.token_hex(8), itertools.count(1)
+        self._lanes: dict[str, Lane] = {}  # by peer
+        self._old_lanes: list[Lane] = []
+        self._noticed: set[tuple[str, int]] = set()
+        if self._manual < TICKETS:
+            self.record.write("takes_no_notices")
         self.spawn(self._stay_connected())
 
-    def _new_lanes(self) -> None:
-        self._lane, self._numbers = next(self._lanes), defaultdict(lambda: itertools.count(1))
-
-    def new_id(self, count: int, peer: str, terms: dict) -> str:
+    def new_id(self, count: int, peer: str, terms: dict) -> str | None:
         """A short stored order gets a ticket's. Some of those are left out, and asked about."""
-        if terms["mode"] != "keep" or terms["deadline_ms"] > 1000:
+        if terms["mode"] != "keep" or terms["deadline_ms"] > 1000 or self._manual < TICKETS:
             return super().new_id(count, peer, terms)
-        ids = (f"{self._client_id}~{peer}~{self._lane}.{n}" for n in self._numbers[peer])
+        lane = self._lanes[peer] = self._lanes.get(peer) or Lane(peer, next(self._lane_numbers))
+        prefix, own = f"{self._client_id}~{peer}~{lane.number}", f"{self.node}/{self.app}"
         if self.rng.random() < LEFT_OUT:
-            self.known.append(f"{self.node}/{self.app}/{next(ids)}")
-        return next(ids)
+            lane.last += 1
+            self.known.append(f"{own}/{prefix}.{lane.last}")
+        lane.last += 1
+        lane.names.append(f"{own}/{prefix}.{lane.last}")
+        return f"{prefix}.{lane.last}"
+
+    def _end_lanes(self) -> None:
+        for lane in self._lanes.values():
+            self._old_lanes.append(lane)
+            self.spawn(self._retire(lane))
+        self._lanes = {}
+
+    async def _retire(self, lane: Lane) -> None:
+        def is_settled(order: RawOrder | None) -> bool:
+            return bool(order and order.ended and (order.recorded or not order.verdict))
+
+        while not (
+            all(is_settled(self._orders.get(name)) for name in lane.names)
+            and await self._ask("retire", peer=lane.peer, lane=lane.number, last=lane.last)
+        ):
+            await asyncio.sleep(0.1)
+
+    def _send_verdict(self, order: RawOrder) -> None:
+        is_old = any(order.name in lane.names for lane in self._old_lanes)
+        restoring = {"terms": order.terms, "placed": order.request["submitted"]} if is_old else {}
+        self._send("verdict", **order.verdict, **restoring)
+
+    def _on_doubt(self, doubt: dict) -> None:
+        prefix, size, orders = doubt["prefix"], doubt["pairs"], {}
+        for number in doubt["tickets"]:
+            seq = doubt["seq"] + (number - doubt["first"]) * size
+            orders[f"{doubt['lane']}.{number}"] = [
+                f"{prefix}{n:012x}" for n in (seq, seq + size - 1)
+            ]
+        if (prefix, doubt["seq"]) not in self._noticed:
+            self._noticed.add((prefix, doubt["seq"]))
+            self.record.write("notice", peer=doubt["peer"], orders=orders)
+        holds = self._manual >= TICKETS
+        self.record.observe("0.3 only documented errors", holds, "an unwanted `doubt`")
+        self._send("noted", peer=doubt["peer"], prefix=prefix, seq=doubt["seq"])
 
     def open_orders(self) -> int:
         return sum(not order.ended for order in self._orders.values())
@@ -122,6 +171,8 @@ class RawApplication(Application):
         name = await self.submit(order_id, peer, terms, bases)
         request = {"id": order_id, "peer": peer, "receiver": self.app, "terms": terms}
         request |= {"bases": _wire_bases(bases), "submitted": now()}
+        if "~" in order_id:
+            request["new_id"] = True
         order = self._orders[name] = RawOrder(name, peer, terms, bases, request)
         for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
             self._send("order", **request)
@@ -144,13 +195,15 @@ class RawApplication(Application):
                 hello = {"app": self.app, "token": me["token"], "client": client, "steady": False}
                 self._send("hello", version=1, **hello)
                 self._carry_on()
-                self._send("accept", ref=next(self._refs), senders=[f"*/{self.app}"], bases=bases)
+                accept = {"senders": [f"*/{self.app}"], "bases": bases}
+                accept |= {"doubts": True} if self._manual >= TICKETS else {}
+                self._send("accept", ref=next(self._refs), **accept)
                 while (line := await reader.readline()).endswith(b"\n"):
                     await self._on_event(json.loads(line))
             if self._writer:
                 self._writer.close()
+                self._end_lanes()
             self._writer = None
-            self._new_lanes()
             await asyncio.sleep(0.1)
 
     def _carry_on(self) -> None:
@@ -169,18 +222,21 @@ class RawApplication(Application):
             if order.request and not order.acknowledged and not order.ended:
                 self._send("order", **order.request)
             elif not order.ended or unrecorded or may_be_voided:
-                cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
-                if order.settled:
-                    cursor["settled"] = order.settled
-                if order.request and self._manual > 1:
-                    cursor["deadline"] = order.deadline
-                if order.last_seen and self._manual >= 3:
-                    cursor["last_seen"] = order.last_seen
-                self._send("resume", order=order.name, peer=order.peer, **cursor)
+                self._resume(order)
                 if unrecorded:
-                    self._send("verdict", **order.verdict)
+                    self._send_verdict(order)
         for request in unanswered:
             self._send(**request)
+
+    def _resume(self, order: RawOrder) -> None:
+        cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
+        if order.settled:
+            cursor["settled"] = order.settled
+        if order.request and self._manual > 1:
+            cursor["deadline"] = order.deadline
+        if order.last_seen and self._manual >= 3:
+            cursor["last_seen"] = order.last_seen
+        self._send("resume", order=order.name, peer=order.peer, **cursor)
 
     def _send(self, kind: str, **fields) -> None:
         if self._writer and not self._writer.is_closing():
@@ -211,6 +267,8 @@ class RawApplication(Application):
             self._send("pong")
         elif kind == "welcome":
             self._settles = self._manual >= 4 and event.get("settles", False)
+        elif kind == "doubt":
+            self._on_doubt(event)
         elif kind == "incoming" and not order:
             self._on_incoming(event)
             await self.record.sync()
@@ -262,15 +320,22 @@ class RawApplication(Application):
             case {"type": "complete"} if order.through >= event["through"]:
                 self._decide(order, None)
             case {"type": "recorded"}:
+                if order.was_in_doubt and not order.recorded:
+                    self._resume(order)
                 order.recorded = True
+            case {"type": "status", "reason": "in_doubt"} if order.request:
+                order.was_in_doubt = True
+                self._decide(order, "history_lost")
             case {"type": "status", "state": "running"} if order.recorded and self._manual >= 4:
                 order.recorded = False
-                self._send("verdict", **order.verdict)
+                self._send_verdict(order)
             case {"type": "ended"} | {"type": "status", "state": "failed"} if order.request:
                 self._decide(order, event.get("reason"))
             case {"type": "status", "state": "unknown"} if order.request:
                 self._decide(order, "history_lost")
-            case {"type": "ended"} | {"type": "status", "state": "unknown"}:
+            case (
+                {"type": "ended"} | {"type": "status", "state": "unknown"} | {"reason": "in_doubt"}
+            ):
                 order.ended = True
                 state = "unconfirmed" if event["state"] == "unknown" else event["state"]
                 order.fulfilled = state == "fulfilled"
@@ -311,7 +376,7 @@ class RawApplication(Application):
         }
         if says_unanswered:
             order.verdict["submitted"] = order.request["submitted"]
-        self._send("verdict", **order.verdict)
+        self._send_verdict(order)
 
     async def _on_measured_pairs(self, order: RawOrder, event: dict) -> None:
         for end in range(SLICE, len(event["seqs"]), SLICE):

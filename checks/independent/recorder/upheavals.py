@@ -28,7 +28,7 @@ UPHEAVALS = [
     *["kill heir", "close heir", "pause heir", "cut_off heir", "break heir", "second_receiver heir"]
     * 2,
     *["close_unheard heir", "close_alone heir"],
-    *["hold_up heir", "stop node", "kill_both link", "power_cut all"],
+    *["hold_up heir", "stop node", "power_cut all"],
     *["old_disks link", "restore node", "reload all", "recalibrate link", "rotate all"],
     *(f"{action} {what}" for action, (what, _, _) in IMPAIRMENTS.items()),
 ]
@@ -45,8 +45,7 @@ class Upheavals(Faults):
         self._phases = itertools.cycle(["prepare", "switch", "retire"])
 
     def _targets(self, what: str) -> list[str]:
-        named = {"link": list(self._layout.links), "all": ["*"]}
-        named["heir"] = [f"{node}/{HEIR}" for node in self._taps]
+        named = {"all": ["*"], "heir": [f"{node}/{HEIR}" for node in self._taps]}
         if what not in named:
             return super()._targets(what)
         return [name for name in named[what] if name not in self._busy]
@@ -123,25 +122,11 @@ class Upheavals(Faults):
 
     # Parts
 
-    async def _restart(self, parts: list[str], for_s: float) -> None:
-        """It leaves out those that another fault has."""
-        with contextlib.ExitStack() as faults:
-            parts = [part for part in parts if part not in self._busy]
-            for part in parts:
-                faults.enter_context(self._during("kill", part))
-                self._processes[part].kill()
-            await asyncio.sleep(for_s)
-            for part in parts:
-                self._processes[part].start()
-
     async def _stop(self, node: str, for_s: float) -> None:
         with self._during("kill", node, planned=True):
             await self._end(self._processes[node], signal.SIGTERM)
             await asyncio.sleep(for_s)
             self._processes[node].start()
-
-    async def _kill_both(self, link: str, for_s: float) -> None:
-        await self._restart(link.split(":"), for_s)
 
     async def _power_cut(self, _: str, for_s: float) -> None:
         await self._restart(self._parts, for_s)
