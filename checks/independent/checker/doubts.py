@@ -3,10 +3,9 @@
 from .findings import Findings
 from .history import FOREVER, SECOND, End, History, Order
 from .outcomes import HARMLESS
-from .reports import FINAL
+from .reports import FINAL, LOSES_DISK
 
 OVERDUE = 6 * SECOND  # the 5 s of the manual, and one for an order that was slow to arrive
-LOSES_DISK = ("wipe", "rollback", "corrupt")
 
 
 def check(history: History, findings: Findings) -> None:

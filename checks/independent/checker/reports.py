@@ -4,6 +4,7 @@ from .findings import Findings
 from .history import SECOND, Client, History, Order
 
 FINAL = ("fulfilled", "failed")
+LOSES_DISK = ("wipe", "rollback", "corrupt")
 
 
 def check(history: History, findings: Findings) -> None:
@@ -16,7 +17,7 @@ def check(history: History, findings: Findings) -> None:
         if order.answer == "acknowledged" and order.is_passed_on:
             _one_reason(order, finals, history, findings)
             _own_cancel_is_the_reason(order, history, findings)
-        _nothing_is_taken_back(order, finals, findings)
+        _nothing_is_taken_back(order, finals, history, findings)
         _confirmed_cancel_holds(order, findings)
         if not order.is_stored:
             missed = any(entry.get("reason") == "handover_missed" for entry in order.reports)
@@ -52,7 +53,17 @@ def _binds(order: Order, told: dict, asker: Client) -> bool:
     return asker is told["client"] or not has_decided
 
 
-def _nothing_is_taken_back(order: Order, finals: list[dict], findings: Findings) -> None:
+def _echo_may_be_lost(order: Order, told: dict, later: dict, history: History) -> bool:
+    """One disk alone may have had an unanswered order, as its node echoed the holder's verdict."""
+    is_echo = order.answer == "unanswered" and told["client"] is order.client
+    faults = history.faults_during(order.link, order.client.clock, told["t"], later["t"])
+    is_lost = any(f["target"] == order.client.node and f["action"] in LOSES_DISK for f in faults)
+    return is_echo and is_lost and later["state"] == "unknown"
+
+
+def _nothing_is_taken_back(
+    order: Order, finals: list[dict], history: History, findings: Findings
+) -> None:
     """A holder's own outcome is not yet its node's word, nor is the node's echo of that to it."""
     for node, end, _ in order.ends:
         own = (entry for entry in finals if entry["client"].node == node)
@@ -65,6 +76,7 @@ def _nothing_is_taken_back(order: Order, finals: list[dict], findings: Findings)
                 and entry["client"].clock == told["client"].clock
             ):
                 holds = entry["state"] in (*FINAL, "catching_up") or entry.get("refused")
+                holds = holds or _echo_may_be_lost(order, told, entry, history)
                 evidence = order.id, node, told["state"], entry["state"]
                 findings.expect("3.24 nothing is taken back", holds, evidence)
     # A verdict with `submitted` may be about a repeat that was refused, and not about the order.
