@@ -129,7 +129,7 @@ def encode_network(network: Network) -> bytes:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if field in _LEFT_OUT_IF_EMPTY and not value:
+        if value is msgspec.UNSET or (field in _LEFT_OUT_IF_EMPTY and not value):
             continue  # An earlier release can then read the file.
         if field in ("takeover", "hosts", "arrivals", "revision") and not network.takeover:
             continue
