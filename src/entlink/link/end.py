@@ -114,7 +114,7 @@ class End(metaclass=Slotted):
             self.alarms,
             lambda fenced, now: self.role.tell(fenced, now),
         )
-        self.readout = Readout(self.replica)
+        self.readout = Readout(self.replica, self.hardware, self.alarms)
         self.heralds = Heralds(self.hardware, self.alarms, self._take_herald)
         self._commands = Commands(self.hardware)
         self.qubits = Qubits(
@@ -169,7 +169,7 @@ class End(metaclass=Slotted):
             station.Dropped: self._on_dropped,
             station.Abandoned: lambda abandoned, _: self.grants.abandoned(abandoned.halves),
             station.Counted: self.fences.counted,
-            device.Sample: lambda sample, _: self.hardware.device.send(sample, Pace.TWICE),
+            device.Sample: self.readout.sample,
             device.Sampled: lambda sampled, _: self.hardware.station.send(sampled, Pace.TWICE),
             device.Kept: self.heralds.kept,
             device.Done: self.operations.done,

@@ -5,18 +5,22 @@ wait for too many others are dropped, here or at the device, and their pairs are
 """
 
 from entlink.hardware import device
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.channels import Hardware
 from entlink.link.history.entries import DroppedOutcomes, SavedOutcomes
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
-from entlink.wire.channel import Channel
+from entlink.wire.channel import Channel, Pace
 from entlink.wire.records import Commit
 
 _MAX_UNCLAIMED_BATCHES = 4096
 
 
 class Readout:
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, hardware: Hardware, alarms: Alarms) -> None:
         self._replica = replica
+        self._hardware = hardware
+        self._alarms = alarms
         self._nonce: int | None = None
         self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
         self._awaited: dict[int, tuple[LinkOrder, Commit]] = {}
@@ -40,6 +44,9 @@ class Readout:
             self._save(order, commit, batch)
         elif commit.nonce == self._nonce:
             self._awaited[commit.attempts[0]] = (order, commit)
+
+    def sample(self, sample: device.Sample, _: int) -> None:
+        self._hardware.device.send(sample, Pace.TWICE)
 
     def read(self, batch: device.Outcomes) -> LinkOrder | None:
         """Returns the order that was waiting for these results, if there is one."""
