@@ -48,6 +48,7 @@ def test_it_finds_a_node_that_takes_a_clients_word_that_an_id_is_new(monkeypatch
     def place(ordering, *arguments):
         with monkeypatch.context() as patch:
             patch.setattr(NodeLinks, "of_order", lambda *_: None)
+            patch.setattr("entlink.node.api.ordering._may_make_up", lambda *_: True)
             usual(ordering, *arguments)
 
     usual = Ordering.place

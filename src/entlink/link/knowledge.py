@@ -22,12 +22,16 @@ def must_wait(end: End, name: str) -> bool:
     """Whether this end cannot yet answer for an order, or check what is said of it."""
     if name in end.fences.inherited or name in end.awaits_stores or not end.replica.caught_up:
         return True
-    if name in end.book.open:
-        return False
-    if doubt := end.tickets.doubt_of(name):  # Its receiver waits for its holder's verdict.
-        is_incoming = origin_of(name) == end.config.peer
-        return not doubt.is_given_up if is_incoming else name in end.tickets.restoring
-    return end.book.is_damaged(name) or is_unanswered(end, name)
+    return name not in end.book.open and (
+        end.book.is_damaged(name) or is_unanswered(end, name) or _may_be_restored(end, name)
+    )
+
+
+def _may_be_restored(end: End, name: str) -> bool:
+    """The receiver of a ticket in doubt waits for its holder, and that for the lead."""
+    if (doubt := end.tickets.doubt_of(name)) and origin_of(name) == end.config.peer:
+        return not doubt.is_given_up
+    return doubt is not None and name in end.tickets.restoring
 
 
 def lacks_word(end: End, name: str, since: int, opened: int = 0) -> bool:

@@ -85,5 +85,6 @@ def begin_alone(end: End, now: int) -> None:
     end.replica.state, end.replica.caught_up = SERVING, True
     end.fences.inherited.clear()  # Nobody is left to close them.
     end.applications.caught_up(now)
+    end.applications.ask_again(now)
     for order in list(end.book.open.values()):
         end.changed(order, now)

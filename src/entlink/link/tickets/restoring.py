@@ -23,7 +23,7 @@ from entlink.wire.usage import HOUR_MS
 
 
 def restore(end: End, wish: Restore, book: TicketBook, stamp: int, now: int) -> None:
-    """At the lead. The order is dated now, so that no client can change a time that is complete."""
+    """The order is dated now, so that no client can change a time that is complete."""
     record = _record(wish, book, stamp)
     if end.clock.known:
         record.deadline, record.clock = end.clock.at_least(now), end.clock.name

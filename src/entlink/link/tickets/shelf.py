@@ -59,6 +59,7 @@ class Shelf:
         of_lane[book.key] = joined(doubt, of_lane.get(book.key, doubt))
         if doubt.is_over:
             del of_lane[book.key]
+            self.open = {n: each for n, each in self.open.items() if each.key != book.key}
         if not of_lane:
             del self.doubts[book.lane]
 

@@ -15,6 +15,7 @@ from entlink.link.history.replica import Replica
 from entlink.link.tickets import doubts
 from entlink.link.tickets.issuer import Issuer
 from entlink.link.tickets.notes import TicketNotes
+from entlink.link.tickets.shelf import joined
 from entlink.model.tickets import TICKET_PAIRS
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel, Pace
@@ -80,22 +81,28 @@ class Tickets:
         self._replica.publish(Doubts([doubt]), Pace.TWICE)
 
     def judge(self, *, is_cold: bool) -> None:
-        """The lead calls this after a merge. An end that has kept running lacks no order."""
+        """The lead calls this after a merge. An end that has kept running lacks no order.
+
+        A doubt with which no epoch has begun is judged again, as one end may have found it alone.
+        """
         assert self._theirs is not None
         mine, theirs = self._shelved(), self._theirs
-        known = doubts.merged(mine.doubts + theirs.doubts)
-        books = [b for b in doubts.unclosed(mine, theirs) if is_cold and b.key not in known]
-        new = [*doubts.in_doubt(books, self._book, self._used_end)]
-        if known or new:
-            is_gap = bool(new) or self._has_open_gap or theirs.has_open_gap
-            self._replica.publish(Doubts([*known.values(), *new], is_gap), Pace.LATER)
+        known, epoch = doubts.merged(mine.doubts + theirs.doubts), self._book.epoch
+        found = {key: replace(d, is_over=d.epoch > epoch) for key, d in known.items()}
+        standing = {key for key, doubt in found.items() if not doubt.is_over}
+        books = [b for b in doubts.unclosed(mine, theirs) if is_cold and b.key not in standing]
+        is_gap = self._has_open_gap or theirs.has_open_gap
+        for doubt in doubts.in_doubt(books, self._book, self._used_end):
+            found[doubt.book.key], is_gap = joined(doubt, known.get(doubt.book.key, doubt)), True
+        if found:
+            self._replica.publish(Doubts([*found.values()], is_gap), Pace.LATER)
 
     def judge_alone(self) -> None:
-        """The link has been removed, and its other end will close nothing."""
-        if books := [*self._shelf.open.values()]:
-            if new := [*doubts.in_doubt(books, self._book, self._used_end)]:
-                self._replica.save(Doubts(new, is_gap=True))
-            self._replica.save(BooksClosed())
+        """The link has been removed, and its other end may never be back to close the books."""
+        known = doubts.merged(self._shelf.all_doubts())
+        books = [book for book in self._shelf.open.values() if book.key not in known]
+        if new := [*doubts.in_doubt(books, self._book, self._used_end)]:
+            self._replica.save(Doubts(new))
 
     # Sessions and epochs
 
@@ -170,6 +177,8 @@ class Tickets:
 
     def _shelved(self) -> Shelved:
         shelf = self._shelf
-        books = [replace(book, end=self._used_end(book)) for book in shelf.open.values()]
+        books = [*shelf.open.values()]
+        books += [doubt.book for doubt in shelf.all_doubts() if doubt.epoch > self._book.epoch]
+        books = [replace(book, end=self._used_end(book)) for book in books]
         past = shelf.closed_through, self._book.marks
         return Shelved(books, shelf.all_doubts(), *past, self._has_open_gap)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
+from entlink.link.tickets import restoring
 from entlink.model.limits import MAX_PARKED, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import MADE_UP, app_of, flow_of, origin_of, pair_prefix
 from entlink.model.orders import REASONS_OF_ABSENCE, Reason
@@ -14,7 +15,7 @@ from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import CloseBooks, Restore
-from entlink.wire.records import RECEIVER, Accepted, BooksClosed, Doubt, RecordedVerdict
+from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted, BooksClosed, Doubt, RecordedVerdict
 
 
 class DoubtedTickets:
@@ -36,10 +37,10 @@ class DoubtedTickets:
         return found
 
     def restore(self, connection: ClientConnection, said: client.Verdict, now: int) -> bool:
-        """Returns whether the verdict now waits for the lead. An end that is alone cannot stamp."""
+        """Returns whether the verdict is to wait for its order."""
         end, name, terms = self._end, said.order, said.terms
         doubt = end.tickets.doubt_of(name)
-        if not (doubt and terms and self._is_party(connection, doubt)) or end.replica.is_alone:
+        if not (doubt and terms and self._is_party(connection, doubt)):
             return False
         is_holder = name.startswith(_lanes_of(connection, said.client))
         fits = not terms.objection and may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
@@ -50,8 +51,13 @@ class DoubtedTickets:
             is_true = said.reason and said.reason not in REASONS_OF_ABSENCE
             reason = said.reason if is_true else Reason.HISTORY_LOST
             verdict = RecordedVerdict("failed", reason, may_be_refused=said.submitted is not None)
-        end.tickets.restoring.add(name)
-        end.role.tell(Restore(name, terms, said.placed, verdict), now)
+        wish = Restore(name, terms, said.placed, verdict)
+        if end.replica.is_alone:  # Its stamp is later than any that the absent peer has.
+            stamp = max(end.book.last_stamp + 1, doubt.epoch << STAMP_BITS)
+            restoring.restore(end, wish, doubt.book, stamp, now)
+        else:
+            end.tickets.restoring.add(name)
+            end.role.tell(wish, now)
         return True
 
     def restored(self, order: LinkOrder) -> None:
@@ -141,8 +147,8 @@ class DoubtedTickets:
         end = self._end
         if not end.replica.is_alone:
             end.role.tell(wish, now)
-        elif end.replica.state is SERVING:
-            end.replica.publish(BooksClosed(wish.lanes, clears=wish.clears), Pace.LATER)
+        elif wish.clears and end.replica.state is SERVING:  # Only a merge can close its books.
+            end.replica.publish(BooksClosed(wish.lanes, through=0, clears=True), Pace.LATER)
 
     def _is_party(self, connection: ClientConnection, doubt: Doubt) -> bool:
         book, app = doubt.book, self._clients.config.applications.get(connection.app)

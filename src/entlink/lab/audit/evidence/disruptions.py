@@ -347,10 +347,15 @@ class Disruptions:
         return any(end >= since and start <= by for start, end in self._seconds(story.link, losses))
 
     def last_double_crash(self, link: str, by: int) -> int:
-        """When both ends were last back from one that began by that stamp, or else -FOREVER."""
+        """When both ends were last back from one that began by that stamp, or else -FOREVER.
+
+        A node that leaves the network takes its disk with it.
+        """
 
         def crashes(node: str) -> set[Interval]:
-            return {*self._spells_of(node, STOPS_NODE)} - {*self._spells_of(node, ("planned",))}
+            left = ((f, spell) for f, spell in self._faults_on(link) if faults.removes_peer(f))
+            stops = {*self._spells_of(node, STOPS_NODE)} - {*self._spells_of(node, ("planned",))}
+            return stops | {spell for fault, spell in left if fault.target.endswith(f">{node}")}
 
         a, b = map(crashes, link.split(":"))
         began = (pair for pair in product(a, b) if max(pair)[0] <= self.clocks.latest(by))

@@ -47,6 +47,18 @@ def with_double_crashes(rng: Random, case: Case) -> Case:
     return outlasting(case, strikes)
 
 
+def with_lanes(rng: Random, case: Case) -> Case:
+    """Another draw's case, with short orders before and after its faults and its own orders."""
+    times = [at_s for each in case.strikes for at_s in (each.fault.at_s, each.fault.until_s)]
+    times += [each.at_s for each in case.requests[:2]]
+    apps, orders = sorted({who.partition("/")[2] for who in case.habits}), list[CaseOrder]()
+    for at_s in rng.sample(times, min(len(times), 8)):
+        link, app = rng.choice(case.links), rng.choice(apps)
+        for _ in range(rng.randint(4, 12)):
+            orders.append(_short_order(rng, link, app, max(rng.gauss(at_s - 0.02, 0.05), 0)))
+    return replace(case, short_orders=tuple(orders))
+
+
 def _one_outage(rng: Random, link: Link, fragile: str, at_s: float) -> Iterator[Fault]:
     """The second end goes with the first, while that is down, or just as it catches up."""
     sound = link.b if fragile == link.a else link.a

@@ -20,7 +20,7 @@ from entlink.lab.virtual.search.archives import with_emptied_end, with_slow_copi
 from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
-from entlink.lab.virtual.search.double_crashes import with_double_crashes
+from entlink.lab.virtual.search.double_crashes import with_double_crashes, with_lanes
 from entlink.lab.virtual.search.drains import with_drains
 from entlink.lab.virtual.search.histories import with_histories, with_returning_disk, with_revival
 from entlink.lab.virtual.search.hosts import with_host_outages
@@ -234,6 +234,11 @@ def draw_tickets_case(seed: int) -> Case:
     return with_double_crashes(Random(f"tickets/{seed}"), _draw_plain_case(seed))
 
 
+def draw_lanes_case(seed: int) -> Case:
+    rng = Random(f"lanes/{seed}")
+    return with_lanes(rng, DRAWS[rng.choice(sorted(DRAWS.keys() - {"tickets", "lanes"}))](seed))
+
+
 def _perhaps_naming_clocks(draw: Callable[[int], Case], seed: int) -> Case:
     case = draw(seed)
     names_clocks = Random(f"clocks/{seed}").random() < 0.5
@@ -264,7 +269,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
         | {"returns": draw_returns_case, "absences": draw_absences_case}
         | {"revivals": draw_revivals_case, "rounds": draw_rounds_case}
-        | {"tickets": draw_tickets_case}
+        | {"tickets": draw_tickets_case, "lanes": draw_lanes_case}
     ).items()
 }
 

@@ -1,14 +1,18 @@
 """Places a case's short orders, and asks about their tickets and the unused ones after them."""
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 
+from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.lab.audit import records
 from entlink.lab.audit.promises.tickets import IN_DOUBT, TICKET_ID
 from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.bills import Bill
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.case import Case, CaseOrder
 from entlink.lab.virtual.search.checks import SETTLE_S, Failure
+from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.model.names import MADE_UP, ends_of, link_name, links_at, origin_of
 from entlink.model.time import SECOND
@@ -22,6 +26,7 @@ _SERVED = records.Acknowledged, records.Stored
 class TicketChecks:
     def __init__(self, case: Case, cluster: Cluster) -> None:
         self._cluster = cluster
+        self._case = case
         self._placed: dict[str, CaseOrder] = {}
         for request in case.short_orders:
             requester = cluster.app(request.node, request.app)
@@ -43,6 +48,9 @@ class TicketChecks:
         served = {each.order for each in cluster.history if isinstance(each, _SERVED)}
         for name in sorted(served & self._placed.keys())[::_REPEATS_ONE_IN]:
             request, id = self._placed[name], name.rpartition("/")[2]
+            is_lost = both_disks_lost(self._case.strikes, link_name(request.node, request.peer))
+            if is_lost or cluster.now_s + SETTLE_S > request.at_s + self._case.retention_s:
+                continue
             holder = cluster.app(request.node, request.app)
             ends = {end for link in links_at(request.node, cluster.links) for end in ends_of(link)}
             for peer in sorted(ends - {request.node}):
@@ -67,7 +75,11 @@ class TicketChecks:
         for name, request in names.items():
             for node in request.node, request.peer:
                 asker = self._cluster.app(node, request.app)
-                asker.post(lambda asker=asker, name=name: asker.player.look_up(name))
+                asker.post(self._ask, asker, name)
+
+    def _ask(self, asker: ApplicationProcess, name: str) -> None:
+        with suppress(ClientClosed, InvalidRequest):  # Its node may leave too many unanswered.
+            asker.player.look_up(name)
 
 
 def _next_id(name: str) -> str:
