@@ -79,3 +79,18 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
     cluster.run(10)
     assert cluster.app("b").ask(wire.LookUp, order=f"a/app/{count - 1}").state == "fulfilled"
     assert sum(sizes) > 0.9 * count and max(sizes) < 1000
+
+
+def test_a_node_answers_while_it_checkpoints_on_a_slow_disk():
+    cluster = Cluster([link()], seed=1)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.inject("disk_slow", "a", for_s=100, value=100)
+    log = cluster.nodes["a"].node.links.log
+    cluster.run(CHECKPOINT_NS / SECOND - 5)
+    checkpointed_at = log._checkpointed_at
+    while log._checkpointed_at == checkpointed_at:
+        asked_s = cluster.now_s
+        assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "fulfilled"
+        assert cluster.now_s - asked_s < 0.02
+        cluster.run(0.03)

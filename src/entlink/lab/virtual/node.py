@@ -275,14 +275,9 @@ class NodeProcess(Process):
                 self._close_stream(number)
             if not out.more:
                 break
-            if not out.checkpoint:
-                continue
-            self.note("checkpoints")
-            self._writing = lambda: self.node.checkpoint(self.now())
-            yield Step.WRITTEN
-            yield self._sync_ns()
-            self._writing = None
-            self.node.checkpoint(self.now())
+            if out.checkpoint:
+                self.note("checkpoints")
+                self.node.checkpoint(self.now())
         channels = self.node.channels
         self._sleep_until(min(out.wake_at, channels.wake_at, channels.routine_at))
         if out.sync:
