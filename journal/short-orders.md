@@ -95,8 +95,8 @@ The price is more refusals near the cliff. Over eight virtual seeds with uneven 
 
 ## What is left
 
-- A link only estimates a risk, so it cannot tell 4% from 6% at once. A deadline just past the limit gets in now and then, and those few fail at its true rate. At 10 orders a second, 2% of the 9 ms orders above got in, and 8 failed against 2. One just within it is often refused.
-- A link that refuses all of its short orders learns nothing. A probe could time both steps, but needs a sync at each end for every refusal, and was not built.
+- A link only estimates a risk, so it cannot tell 4% from 6% at once. A deadline just within the limit is often refused.
+- A link that refuses all of its short orders learns nothing but its disks' speed. A probe could time both steps, and was not built.
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.
 - A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.
@@ -105,3 +105,28 @@ The price is more refusals near the cliff. Over eight virtual seeds with uneven 
 
 The factor on a guess first applied to a long path's delay too. With 15 ms each way, a follower's orders of up to 156 ms were then all refused, and so never corrected the guess, where 19 of 60 had been served.
 One run of large orders fell from 25 to 10. The widening now adds at most 3 ms, which gives 28 and 21. It changes nothing for spreads under 2.3 ms.
+
+## Lucky estimates, and unlucky ones
+
+Two faults were left. A deadline that a link nearly always refused got in now and then, and failed at its true rate. And a few new links refused nearly all of their 15 ms orders for half a minute.
+Both came from noise in the estimate. A spread that rests on 128 orders has a standard error of 13%, which moves a risk of 5% by half of itself. One estimate in a thousand is therefore a third of the true risk.
+
+| Change | Why |
+|---|---|
+| The herald says how long the station has had both arms. | The opening was read from the time of the binding, and so only from orders with no part for photons in it. On a link of 400 pairs a second that was hardly any order, and a wide guess stayed for good. |
+| A steady step rests on 1,024 orders, and on 32 once the latest differ by more than luck. | A lucky hundred no longer move it. |
+| A spread is widened by its standard error. | That is 5% on a steady link, and 27% on a changing one, but at most 0.4 ms. Without that bound, a slow reader was denied its share in one life of ten. |
+| A first stall counts for two spreads, and not for six. | One slow order of two made a spread of 8 ms, where the truth was 1. |
+| A refusal for delays has a slow disk timed again. | Refused orders bring no sync, so an unlucky figure stayed. Alone, this made matters worse: it gave the guess more chances to be lucky. |
+| A disk that has had few syncs gets a wider guess. | Twelve syncs at every start did less well (2.3% in the table below), and cost every node. |
+
+The table has virtual links with uneven delays. A cell has the share admitted, and the failures against those stated.
+
+| Orders | Before | After |
+|---|---|---|
+| 8.5 ms, in the first 3 s of 400 links | 1.8%; 22 against 7.5 | 0.1%; 0 against 0.3 |
+| 9 ms, the same | 5.8%; 72 against 37 | 0.3%; 2 against 1.9 |
+| 12 ms, the same | 77%; 116 against 343 | 66%; 90 against 309 |
+| A true risk of 9%, on a step whose speed varies by a quarter, for 240,000 orders | 2.1%; 304 against at most 248 | 0.007%; 2 against at most 1 |
+
+The worst of 60 links served 42% of its 15 ms orders before, and serves 80% now.

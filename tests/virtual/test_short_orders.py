@@ -1,5 +1,6 @@
 """Stored orders whose time goes mostly to disks and messages, which are now and then slow."""
 
+import math
 from collections import defaultdict
 from functools import partial
 from random import Random
@@ -12,6 +13,8 @@ from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.link.lead.short_orders import Step
+from entlink.model.delays import Delay
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
 from tests.support.virtual import link
@@ -50,7 +53,6 @@ def chance_of_so_many_failures(orders):
     return tail([1 - order.chance for order in admitted], failures)
 
 
-@pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(
     ("hardware", "terms"),
     [
@@ -61,12 +63,43 @@ def chance_of_so_many_failures(orders):
     ],
     ids=["fast", "daring", "warm", "named start"],
 )
-def test_the_chance_is_true_for_each_deadline(hardware, terms, seed):
+def test_the_chance_is_true_for_each_deadline(hardware, terms):
     times_ms = (6, 7, 8, 10) if terms.start_ms else (8, 10, 12, 15)
     kinds = {f"in{ms}": replace(terms, deadline_ms=ms + (terms.start_ms or 0)) for ms in times_ms}
-    orders = offer(Cluster([hardware], list(kinds), seed=seed, timing=UNEVEN), kinds, 30, 8)
-    assert min(map(chance_of_so_many_failures, orders.values())) > 1e-4
-    assert served(orders[f"in{times_ms[-1]}"]) > 0.8
+    longest = []
+    for seed in range(3):
+        orders = offer(Cluster([hardware], list(kinds), seed=seed, timing=UNEVEN), kinds, 30, 8)
+        assert min(map(chance_of_so_many_failures, orders.values())) > 1e-4
+        longest += (own := orders[f"in{times_ms[-1]}"])
+        assert served(own[len(own) // 3 :]) > 0.8  # One link in fifty needs seconds to learn.
+    assert served(longest) > 0.8
+
+
+def test_a_new_link_lets_hardly_any_order_in_on_a_lucky_guess():
+    """If all got in, about 14 and 10% would fail."""
+    kinds, orders = {"tight": pairs(2, 8.5), "less": pairs(2, 9)}, []
+    for seed in range(100):
+        offered = offer(Cluster([FAST], list(kinds), seed=seed, timing=UNEVEN), kinds, 2, 10)
+        orders += offered["tight"] + offered["less"]
+    assert chance_of_so_many_failures(orders) > 1e-3
+    assert sum(bool(order.chance) for order in orders) < 0.01 * len(orders)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("variation", [0, 0.25])
+def test_no_lucky_spell_lets_in_a_deadline_that_one_order_in_eleven_would_miss(variation, seed):
+    """The machine's speed changes every hundred orders. One in fifty misses the longer deadline."""
+    random, step, admitted = Random(seed), Step(), {3400 * US: 0, 5 * MS: 0}
+    for count in range(30_000):
+        if count % 100 == 0:
+            wait_ns = MS * random.uniform(1 - variation, 1 + variation)
+        beyond_ns, spread_ns = step.figures(2 * MS, (0, 2 * MS))
+        usual_ns = 2 * MS + beyond_ns
+        for limit_ns in admitted:
+            admitted[limit_ns] += math.exp((usual_ns - limit_ns) / spread_ns - 1) <= 0.05
+        planned = Delay(int(usual_ns), int(usual_ns + 1.5 * spread_ns))
+        step.add(MS + random.expovariate(1 / wait_ns), 2 * MS, planned, count * MS, is_over=True)
+    assert admitted[3400 * US] < 150 and admitted[5 * MS] > 27_000
 
 
 def test_a_link_learns_that_its_orders_need_less_time_than_it_first_guessed():

@@ -10,7 +10,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
-from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
+from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS, doubt_delays
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.link.tickets import restoring
@@ -155,7 +155,7 @@ class Follower:
 
     def _on_retime(self, retime: peer.Retime, now: int) -> None:
         self._end.host.lags.retime(retime.app, now)
-        self._end.herald_delays.doubt(now)
+        doubt_delays(self._end, now)
         self._report_timing((), Pace.TWICE, now)
 
     def _on_answer(self, answer: peer.Answer, now: int) -> None:

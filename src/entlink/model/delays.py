@@ -11,6 +11,8 @@ from entlink.model.time import MS, NEVER, SECOND, US
 STEP = 2 ** (1 / 3)
 MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
+SOUND_SYNC_NS = 2 * MS
+"""A disk that is this quick is not to blame, even if all other steps are quicker."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _STEPS = [0, *(int(STEP**power) for power in range(192))]

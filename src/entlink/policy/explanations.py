@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from entlink.model.delays import Delay, Delays
+from entlink.model.delays import SOUND_SYNC_NS, Delay, Delays
 from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
@@ -35,8 +35,6 @@ Trial = Callable[[Job], float | None]
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
 _BURST_NS = 5 * MS
-_SOUND_SYNC_NS = 2 * MS
-"""A disk that is this quick is not to blame, even if all other steps are quicker."""
 _MUCH = 0.3
 """The nodes can be the cause of a refusal if they take this part of the order's time."""
 _WORTH_REFINING = 0.01
@@ -200,7 +198,7 @@ def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Ca
 
 def _slowest_step(delays: Delays) -> Cause:
     """On a full machine a sync waits for a CPU, like every other step, and does so three times."""
-    if delays.sync.slow_ns > max(delays.queueing_ns, 2 * delays.hand_over_ns, _SOUND_SYNC_NS):
+    if delays.sync.slow_ns > max(delays.queueing_ns, 2 * delays.hand_over_ns, SOUND_SYNC_NS):
         return Cause.DISK
     return _cpu_or_delay(delays)
 

@@ -187,10 +187,12 @@ class Queue:
         state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns, in_a_gap
         return Entry(job, plan, rank, expires, work, own, *state)
 
-    def first_needs_ns(self) -> float:
-        """The mean time for the first job's pairs, of which a warm memory has some."""
-        gathering = self.entries[0].work.gathering
-        return gathering.left(0, self._warm_ns)[0] if gathering else self.entries[0].time[0]
+    def lone_ns(self) -> float:
+        """The mean time for the only job's pairs, of which a warm memory has some, or `NEVER`."""
+        first, gathering = self.entries[0], self.entries[0].work.gathering
+        if len(self.entries) > 1 or first.is_cramped or self.timed:
+            return NEVER
+        return gathering.left(0, self._warm_ns)[0] if gathering else first.time[0]
 
     def must_wait(self, plan: Plan, position: int, own_start: int | None = None) -> bool:
         """Whether a grant must wait until the jobs before `position` have had their last ones.

@@ -58,6 +58,8 @@ class _Open:
     arm: Arm
     awaited: int | None
     """The end that is still to arm it."""
+    armed_at: int = 0
+    """When both ends had."""
     bound: int = 0
     period: int = 0
     """The one after that of a standing order's last set."""
@@ -275,7 +277,7 @@ class Station:
                 nudge_at = now + waits * self.channels[1 - end].patience_ns
                 self._nudge_at = min(self._nudge_at, nudge_at)
         elif grant.awaited == end and grant.arm == arm:
-            grant.awaited = None
+            grant.awaited, grant.armed_at = None, now
             insort(self._queue, (arm.slot.rank, stamp))
             if len(self._queue) == len(self._open):
                 self._nudge_at = NEVER
@@ -456,9 +458,8 @@ class Station:
             self._hold_ends_at = now + first.arm.hold_ns
             wait_ns = max(wait_ns, min(first.arm.hold_ns + self._lag_ns, (limit - now) // 2))
             self._acknowledged_by = min(self._acknowledged_by, now + wait_ns)
-        herald = Herald(
-            grant.stamp, halves, bells, now, limit, reset, is_urgent, spare, settings, turn
-        )
+        details = spare, now - first.armed_at, settings, turn
+        herald = Herald(grant.stamp, halves, bells, now, limit, reset, is_urgent, *details)
         for channel in self.channels:
             channel.send(herald, _URGENT if is_urgent else _TWICE)
 

@@ -50,6 +50,8 @@ class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     """If it is not, the station expects each end to acknowledge it when the hold ends."""
     spare: int
     """How many usable pairs are left for the next order."""
+    queued_ns: int
+    """How long the station had had both ends' arms by `bound_at`."""
     settings: list[float] | None = None
     """On a tunable link, each pair's."""
     turn: Turn | None = None

@@ -94,9 +94,7 @@ class Reservations:
         assert order.record.reservation == job.reservation is not None
         self.jobs[order.name] = job
         if job.delays.opening.usual_ns and (entry := self.policy.queue.by_job.get(job)):
-            is_first = len(self.policy.queue.entries) == 1 and not entry.is_cramped
-            needs_ns = self.policy.queue.first_needs_ns()
-            self.short_orders.admitted(order.name, entry, link_now, needs_ns, is_first=is_first)
+            self.short_orders.admitted(order.name, entry, link_now, self.policy.queue.lone_ns())
         if order.stored and not order.record.grant:
             self._await_grant(order, job)
         self._watch_the_lines()

@@ -7,7 +7,17 @@ from functools import lru_cache
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
 from entlink.link.lead.short_orders import SHORT_IN_DELAYS, SHORT_MS, ShortOrders
-from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, RoundTrips, coarse, slower
+from entlink.model.delays import (
+    MEMORY_NS,
+    ONE_WAY,
+    SOUND_SYNC_NS,
+    Delay,
+    Delays,
+    Lag,
+    RoundTrips,
+    coarse,
+    slower,
+)
 from entlink.model.names import origin_of
 from entlink.model.orders import Cause, Terms
 from entlink.model.physics import Calibration
@@ -64,7 +74,10 @@ class Timings:
             return False
         return ration.strain.waits.slow_ns > 0 or (cause is Cause.DELAY and ration.strain.was_late)
 
-    def delays(self, ticket: Ticket, now: int, *, with_stalls: bool = True) -> Delays:
+    def delays(
+        self, ticket: Ticket, now: int, *, with_stalls: bool = True, has_ticket: bool = False
+    ) -> Delays:
+        """An order that `has_ticket` waits for no sync."""
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
         device_ns = end.hardware.device.usual_rtt_ns
@@ -98,7 +111,7 @@ class Timings:
             slower(own.taking, far.taking),
             slower(own.overstay, far.overstay),
             coarse(peer_ns),
-            slower(load.syncs.delay, follower.sync),
+            _NONE if has_ticket else slower(load.syncs.delay, follower.sync),
             queueing_ns,
             self._grace_ns,
             bool(is_stalling or strain.gap_ns),
@@ -109,7 +122,7 @@ class Timings:
         time_ms = terms.deadline_ms - (terms.start_ms or 0)
         sum_ms = (delays.sync.usual_ns + peer_ns + herald.usual_ns + delays.taking.usual_ns) / MS
         if (time_ms < SHORT_MS or time_ms < SHORT_IN_DELAYS * sum_ms) and terms.round is None:
-            return self.short_orders.with_steps(delays, ticket)
+            return self.short_orders.with_steps(delays, ticket, end.host.log.syncs)
         return delays
 
     def are_in_doubt(self, request: Request, now: int) -> bool:
@@ -153,7 +166,7 @@ class Timings:
     def _probe(self, apps: tuple[tuple[str, str], ...], now: int) -> None:
         self._end.hardware.station.probe()
         self._end.hardware.device.probe()
-        self._end.herald_delays.doubt(now)
+        doubt_delays(self._end, now)
         for here, there in apps:
             self._end.host.lags.retime(here, now)
             self._end.peer.send(Retime(there), Pace.TWICE)
@@ -205,6 +218,14 @@ class Timings:
                 channel.probe()
                 pause_ns = self._end.host.load.rest_ns(channel.budget.idle_pause_ns)
                 self._end.alarms[self._retime_channels, None] = now + RETIME_EVERY_NS + pause_ns
+
+
+def doubt_delays(end: End, now: int) -> None:
+    """Orders are refused for their delays, so none will show that heralds or syncs are quicker."""
+    end.herald_delays.doubt(now)
+    syncs = end.host.load.syncs
+    if syncs.delay.slow_ns > SOUND_SYNC_NS and now - syncs.at > RETIME_EVERY_NS // 2:
+        end.host.log.hurry()
 
 
 @lru_cache(maxsize=32)
