@@ -25,9 +25,6 @@ MAX_CATCH_UP_NS = SECOND
 MAX_UNSAVED_NS = SECOND
 """No reading of the link's clock leaves the process if it is this far past the saved one."""
 
-_LONG_BATCH_NS = 3 * SECOND
-"""A node need not acknowledge such a batch's outcomes, as it asks for any that it lacks."""
-
 
 class HardwareConditions(NamedTuple):
     """How the hardware departs from its calibration."""
@@ -146,12 +143,10 @@ class Midpoint:
         if now >= self._due_at or now >= station.serve_at:
             self._serve(now)
         out: list[Datagram] = []
-        sends_at = station.transmit(now, out)
-        for channel in self._device_channels:
-            if channel.wake_at < NEVER:
-                channel.transmit(now, out)
-                sends_at = min(sends_at, channel.wake_at)
-        self._sends_at = sends_at
+        lead, follower = self._device_channels
+        lead.transmit(now, out)  # A batch's outcomes are then there when the lead commits it.
+        follower.transmit(now, out)
+        self._sends_at = min(station.transmit(now, out), lead.wake_at, follower.wake_at)
         if out or self._memory.is_pressing:
             self._record()
         return out
@@ -226,8 +221,8 @@ class Midpoint:
             self._truth.attempted(now, nature.so_far)
         while nature.outcomes:
             for channel, message in zip(self._device_channels, nature.outcomes.pop(0), strict=True):
-                is_long = type(message) is Outcomes and now - message.first_at >= _LONG_BATCH_NS
-                channel.send(message, Pace.TWICE if is_long else Pace.URGENT)
+                # A node asks for any outcomes that it lacks, but knows nothing of test pairs.
+                channel.send(message, Pace.ONCE if type(message) is Outcomes else Pace.TWICE)
 
     def _record(self) -> None:
         """The truth goes first: whatever nature remembers after a kill is then on record."""

@@ -10,7 +10,7 @@ from entlink.link.hardware.channels import Hardware
 from entlink.link.history.entries import DroppedOutcomes, SavedOutcomes
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
-from entlink.wire.channel import Channel, Pace
+from entlink.wire.channel import Channel
 from entlink.wire.records import Commit
 
 _MAX_UNCLAIMED_BATCHES = 4096
@@ -44,9 +44,10 @@ class Readout:
             self._save(order, commit, batch)
         elif commit.nonce == self._nonce:
             self._awaited[commit.attempts[0]] = (order, commit)
+            self._alarms.setdefault((self._ask_device, None), 0)
 
     def sample(self, sample: device.Sample, _: int) -> None:
-        self._hardware.device.send(sample, Pace.TWICE)
+        self._hardware.device.send(sample, self._hardware.command_pace)
 
     def read(self, batch: device.Outcomes) -> LinkOrder | None:
         """Returns the order that was waiting for these results, if there is one."""
@@ -83,6 +84,11 @@ class Readout:
 
     def awaits(self, commit: Commit) -> bool:
         return commit.attempts[0] in self._awaited
+
+    def _ask_device(self, _: None, now: int) -> None:
+        """Outcomes need no acknowledgement. If they were lost, they come with the answer."""
+        if self._awaited:
+            self._hardware.device.probe()
 
     def _save(self, order: LinkOrder, commit: Commit, batch: device.Outcomes) -> None:
         count = len(commit.seqs)
