@@ -44,6 +44,8 @@ _ACTIVITY_LOOKS, _LAPSED_LOOKS = 4, 75
 _YEAR_NS = 365 * 86_400 * SECOND
 _FEWEST_EXPIRING = 24
 _SHORTEST_LOOK_NS = 10 * MS
+_SHORTEST_CALM_LOOK_NS = 300 * MS
+"""Each look at whether a sample has its pairs is a wake-up, so a quick link waits for its end."""
 _MOST_SLACK_NS = 5 * SECOND
 
 _DIFFER = [(bell & 1, (bell >> 1) ^ (bell & 1) ^ 1, bell >> 1) for bell in range(4)]
@@ -231,6 +233,7 @@ class Sampler:
             soon = now + max(self._look_ns // _LAPSED_LOOKS, _SHORTEST_LOOK_NS)
             return min(soon, self._after(0, now), sample.until)
         ns = (sample.until - sample.number) // LOOKS_A_SAMPLE
+        ns = ns if self._is_urgent(now) else max(ns, _SHORTEST_CALM_LOOK_NS)
         return min(self._after(ns, now), sample.until)
 
     def _look(self, sample: Sample, now: int) -> None:
