@@ -56,7 +56,7 @@ class Machine:
 class Midpoint:
     def __init__(self, machine, link, store):
         self._machine, self._link, self._conditions = machine, link, HardwareConditions()
-        self.close = lambda _now: store.close()
+        self.close, self.is_routine = lambda _now: store.close(), False
         self.channels = [SimpleNamespace(id=link.encode().ljust(8), greet_as_newcomer=lambda: None)]
 
     def datagram_received(self, _data, _now, arrived_at):

@@ -162,8 +162,6 @@ class StationConfig(Struct, frozen=True):
     """Whether the link has had this station on another host."""
     parcel_secrets: tuple[bytes, ...] = ()
     """A simulator shares these with that of the processors."""
-    phase_ns: int = 0
-    """The station reads the link's rate so long after each tick."""
 
     @property
     def link(self) -> str:

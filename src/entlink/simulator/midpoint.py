@@ -110,6 +110,8 @@ class Midpoint:
 
         Before it, a timer is to run out that a `Keep` on its way could still change.
         """
+        self.is_routine = False
+        """Whether `wake_at` gave the time of work that can wait for other links' orders."""
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
         """Returns whether `advance` is now due.
@@ -160,6 +162,7 @@ class Midpoint:
             self._due_at = at if at < serve_at else serve_at
         at = min(self._due_at, self._sends_at, self._station.serve_at)
         self.ahead_from = NEVER
+        self.is_routine = at == self._station.routine_at and nature.trigger is None
         if at >= NEVER:
             return NEVER
         if at == self._shows_at and nature.trigger is not None:

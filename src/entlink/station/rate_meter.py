@@ -11,7 +11,7 @@ EVIDENCE_OF_RECOVERY = 9
 """Less, as a refusing link attempts less, and a return to the calibration is to be expected."""
 PAIRS_A_READING = 20
 TICK_NS = 100 * MS
-"""Readings fall on these ticks, so that a process's links of one phase share a wake-up."""
+"""Readings fall on these ticks, so that a process's links share a wake-up."""
 LOWEST_RATE = 1e-3
 FEWEST_SHOWN = 100
 """A figure from fewer pairs would only mislead an operator."""
@@ -27,7 +27,7 @@ Counts = tuple[float, int]
 class RateMeter:
     """Page's cumulative-sum test, against a few multiples of the present estimate."""
 
-    def __init__(self, calibration: Calibration, phase_ns: int = 0) -> None:
+    def __init__(self, calibration: Calibration) -> None:
         self.rate = 1.0
         """Over the calibration's, and never above it."""
         self.pairs_per_s: float | None = None
@@ -36,14 +36,13 @@ class RateMeter:
         self._shown_from: tuple[float, float] = (0.0, 0)
         full_rate = self._calibrated / SECOND
         self._every_ns = max(round(PAIRS_A_READING / full_rate / TICK_NS), 1) * TICK_NS
-        self._phase_ns = phase_ns
         self._changed: Counts = (0.0, 0)
         self._refine_after = 0.0
         self._multiples: tuple[float, ...] = _LOWER
         self._suspected: dict[int, Counts] = {}  # for each multiple, since when
 
     def next_reading(self, now: int) -> int:
-        return now - (now - self._phase_ns) % TICK_NS + self._every_ns
+        return now - now % TICK_NS + self._every_ns
 
     def assume(self, rate: float, so_far: Counts) -> None:
         """An earlier run of the station found this."""

@@ -113,9 +113,11 @@ class Station:
         )
         self.serve_at = 0
         """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
+        self.routine_at = 0
+        """When it next reads the rate or tends a sample. No order waits for that."""
         self._link, self._qubits = config.link, config.calibration.qubits
         self._optics = optics
-        self._meter = RateMeter(config.calibration, config.phase_ns)
+        self._meter = RateMeter(config.calibration)
         self._read_meter_at = NEVER
         self._sampler = Sampler(config.link, config.calibration, optics, since)
         self._is_reminded = False
@@ -195,7 +197,8 @@ class Station:
             self._sampler.toll,
         ):
             self._send_health(Pace.URGENT)
-        self.serve_at = min(expires, self._read_meter_at, self._sampler.due_at)
+        self.routine_at = min(self._read_meter_at, self._sampler.due_at)
+        self.serve_at = min(expires, self.routine_at)
 
     def transmit(self, now: int, out: list[Datagram]) -> int:
         """Append the datagrams that are due. Returns when to call again."""

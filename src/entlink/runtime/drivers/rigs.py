@@ -28,6 +28,7 @@ class Rig(Protocol):
 
     channels: Sequence[Channel]
     ahead_from: int
+    is_routine: bool
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool: ...
 
@@ -54,7 +55,7 @@ class StationRig(Protocol):
 class _Driven(ABC):
     """Real hardware has its own clock, and can neither run ahead of it nor be dimmed."""
 
-    ahead_from = NEVER
+    ahead_from, is_routine = NEVER, False
 
     def __init__(self, link: str, instrument: Instrument) -> None:
         name = instrument.clock_name

@@ -2,20 +2,14 @@
 
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from entlink.hardware.driver import DeviceDriver, Site, StationDriver
 from entlink.model.config import DeviceConfig, StationConfig
-from entlink.model.time import MS
 from entlink.runtime.config.keyring import Keyring, Locate, device_configs, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import DEFAULT_DRIVER, Network
 from entlink.runtime.drivers.loading import Driver
 from entlink.runtime.drivers.rigs import DrivenDevice, DrivenStation, Rig
 from entlink.simulator.truth import WriteTruth
-
-_LINKS_PER_PHASE, _BETWEEN_PHASES_NS = 8, 5 * MS
-"""If a process read the rates of all its links at once, heralds would wait behind that."""
 
 
 class Mount(NamedTuple):
@@ -67,7 +61,6 @@ def setups_of(
     setups = [
         setup(each, "device", each.ends.index(each.node)) for each in device_configs(*sources)
     ]
-    for number, each in enumerate(station_configs(*sources)):
-        config = replace(each, phase_ns=number // _LINKS_PER_PHASE * _BETWEEN_PHASES_NS)
+    for config in station_configs(*sources):
         setups.append(setup(config, "station" if network.links[config.link].devices else "link"))
     return {each.config.link: each for each in setups}

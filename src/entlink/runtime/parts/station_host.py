@@ -38,6 +38,9 @@ _READS_PER_TURN = 16
 RETRY_NS = (50 * MS, 2 * SECOND)
 """The pause before a link is opened again doubles, within these bounds."""
 
+_Alarms = list[tuple[int, str]]
+"""A heap of times, each with its link."""
+
 log = logging.getLogger(__name__)
 
 
@@ -67,7 +70,8 @@ class StationHost(metaclass=Slotted):
         self._legacies: dict[str, Legacy] = {}  # of the links that are to be opened again
         self._by_channel: dict[bytes, _Link] = {}
         self._stirred: dict[_Link, None] = {}
-        self._alarms: list[tuple[int, str]] = []
+        self._alarms: _Alarms = []
+        self._routines: _Alarms = []
         self._head_start = HeadStart(now_ns)
         self._budget = RepeatBudget()
         self._faults = Timeline((), 0)
@@ -96,7 +100,8 @@ class StationHost(metaclass=Slotted):
             raise NetworkError(listed([*self._unopened.values()]))
 
     def turn(self) -> int:
-        port, stirred, alarms = self._port, self._stirred, self._alarms
+        """Input and alarms go first. The links' routines share ticks, and get one turn each."""
+        port, stirred = self._port, self._stirred
         now = port.read_all()
         if now >= self._chores_at:
             now = self._do_chores(now)
@@ -111,20 +116,14 @@ class StationHost(metaclass=Slotted):
                     now = self._hear()
                 del stirred[link]
                 self._send(link, link.rig.advance(now), now)
-        wake_at = NEVER
-        while alarms:
-            at, name = alarms[0]
-            link = self._links[name]
-            if link.alarm_at == at and at > now:
-                wake_at = at
-                break
-            heappop(alarms)
-            if link.alarm_at == at:
-                self._budget.timer_ran(now - at, now)
-                self._ring(link)
+        while (wake_at := self._first_of(self._alarms)) <= now:
+            self._budget.timer_ran(now - wake_at, now)
+            self._ring(self._links[heappop(self._alarms)[1]])
+        if (routine_at := self._first_of(self._routines)) <= now:
+            self._ring(self._links[heappop(self._routines)[1]])
         if port.wake_at <= now:
             port.send([], now)
-        return now if stirred else min(wake_at, port.wake_at, self._chores_at)
+        return now if stirred else min(wake_at, routine_at, port.wake_at, self._chores_at)
 
     def reload(self) -> None:
         self._read_files(self._network)
@@ -186,6 +185,11 @@ class StationHost(metaclass=Slotted):
         if link and link.rig.datagram_received(data, now, arrived_at):
             self._stirred[link] = None
 
+    def _first_of(self, alarms: _Alarms) -> int:
+        while alarms and self._links[alarms[0][1]].alarm_at != alarms[0][0]:
+            heappop(alarms)
+        return alarms[0][0] if alarms else NEVER
+
     def _ring(self, link: _Link) -> None:
         now, at, link.alarm_at = self._hear(), link.wake_at, NEVER
         if link in self._stirred:
@@ -204,12 +208,15 @@ class StationHost(metaclass=Slotted):
         if at != link.alarm_at:
             link.alarm_at = at
             if at < NEVER:
-                heappush(self._alarms, (at, link.name))
-                if len(self._alarms) > MAX_ALARMS_PER_LINK * len(self._links):
+                alarms = self._routines if link.rig.is_routine else self._alarms
+                heappush(alarms, (at, link.name))
+                if len(alarms) > MAX_ALARMS_PER_LINK * len(self._links):
                     self._rebuild_alarms()
 
     def _rebuild_alarms(self) -> None:
-        self._alarms[:] = sorted((link.alarm_at, name) for name, link in self._links.items())
+        self._alarms, self._routines = [], []
+        for name, link in self._links.items():
+            heappush(self._routines if link.rig.is_routine else self._alarms, (link.alarm_at, name))
 
     def _follow_faults(self, now: int) -> None:
         """Each change takes effect at its own time, however late the process is."""
