@@ -59,7 +59,7 @@ class Hardware:
             keepalive_ns=NEVER,
             parties=end.parties.with_device,
         )
-        self.arm_pace = Pace.URGENT if node < end.peer else Pace.TWICE
+        self.arm_pace = Pace.TWICE if node < end.peer else Pace.URGENT
         self._note_device(end)
         self._calibration_name = end.calibration.name
         self._at_odds: list[str] = []  # the channels to parts with another calibration
