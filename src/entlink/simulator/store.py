@@ -9,6 +9,7 @@ import fcntl
 import os
 import struct
 import zlib
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO, Self
@@ -77,6 +78,7 @@ class NatureStore:
     def __init__(self, file: BinaryIO, path: Path | None = None) -> None:
         self._file = file
         self._path = path
+        self._write_at = partial(os.pwrite, file.fileno()) if path else self._write_in_memory
         self._slots = _slots(file.seek(0, os.SEEK_END))
         self._generation = 0
         self._older = 0
@@ -106,7 +108,7 @@ class NatureStore:
         except BaseException:
             os.close(fd)
             raise
-        return cls(os.fdopen(fd, "r+b"), path)
+        return cls(os.fdopen(fd, "r+b", buffering=0), path)
 
     def load(self) -> NatureSnapshot | None:
         """The newest whole snapshot. Call this before the first `save`."""
@@ -120,12 +122,13 @@ class NatureStore:
         checked = _PREFIX.pack(self._generation + 1, len(body)) + body
         frame = _CHECKSUM.pack(zlib.crc32(checked)) + checked
         slot = self._slots[self._older]
+        at = slot.start
         if len(frame) > len(slot):
             raise StoreError(f"a snapshot of {len(frame)} bytes exceeds its slot of {len(slot)}")
         try:
-            self._file.seek(slot.start)
-            self._file.write(frame)
-            self._file.flush()
+            while frame:
+                written = self._write_at(frame, at)
+                frame, at = frame[written:], at + written
         except OSError as error:
             error.filename = str(self._path)
             raise
@@ -135,6 +138,10 @@ class NatureStore:
     def close(self) -> None:
         if self._path:
             self._file.close()
+
+    def _write_in_memory(self, data: bytes, at: int) -> int:
+        self._file.seek(at)
+        return self._file.write(data)
 
 
 def _size(config: StationConfig) -> int:
