@@ -120,6 +120,22 @@ def test_no_link_advances_past_a_command_that_came_while_the_process_was_busy(ma
     ]
 
 
+def test_a_links_routine_waits_for_the_input_that_comes_during_anothers(machine, host):
+    tick = machine.now + 50 * MS
+    for link in host._links.values():
+        link.rig.is_routine, link.rig.ahead_from = True, NEVER
+        link.rig.wake_at = lambda: tick if machine.now < tick else NEVER
+        machine.socket.append((machine.now, link.name))
+    assert host.turn() == tick
+    machine.now = tick
+    machine.calls.clear()
+    machine.socket.append((tick + WORK_NS // 2, "a:b"))
+    while host.turn() <= machine.now:
+        pass
+    steps = [("a:b", "advance"), ("a:b", "command"), ("a:b", "advance"), ("b:c", "advance")]
+    assert [call[:2] for call in machine.calls] == steps
+
+
 def test_a_late_process_applies_faults_and_commands_in_the_order_of_their_times(machine, host):
     began = machine.now
     faults = [Fault(1, "dim", "b:c", 2, 0.5), Fault(2, "noisy", "c:b", 5, 0.25)]
