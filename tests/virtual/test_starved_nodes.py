@@ -10,7 +10,7 @@ from entlink.lab.virtual.cpus import Cpus
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
-from tests.support.virtual import SENSING, audited, key, link, run_to_end
+from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, run_to_end
 from tests.virtual import test_full_machine as full_machine
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
@@ -170,6 +170,7 @@ def test_a_peer_that_is_too_late_for_one_hasty_order_is_not_down(peer):
 def test_an_idle_node_forgets_a_short_spell_within_a_second(node, for_s):
     cluster = Cluster([link()], seed=1)
     cluster.nodes[node].cpus = Cpus(1, 30 * MS)
+    cluster.app(node).order("ab".strip(node), ONE_PAIR)  # An idle node may have no late timer.
     cluster.run(for_s)
     load = cluster.nodes[node].node.load
     assert load.strain.waits.slow_ns

@@ -58,6 +58,7 @@ class _Open:
     arm: Arm
     awaited: int | None
     """The end that is still to arm it."""
+    opened_at: int
     armed_at: int = 0
     """When both ends had."""
     bound: int = 0
@@ -203,7 +204,7 @@ class Station:
     def transmit(self, now: int, out: list[Datagram]) -> int:
         """Append the datagrams that are due. Returns when to call again."""
         if now >= self._nudge_at:
-            self._nudge()
+            self._nudge(now)
         if now >= self._acknowledged_by:
             self._repeat_heralds()
         at = self._nudge_at if self._nudge_at < self._acknowledged_by else self._acknowledged_by
@@ -275,7 +276,7 @@ class Station:
         stamp = arm.grant.stamp
         if (grant := self._open.get(stamp)) is None:
             if stamp not in self._finished:
-                self._open[stamp] = _Open(arm, 1 - end)
+                self._open[stamp] = _Open(arm, 1 - end, now)
                 waits = 1 if end else 2  # The lead may arm before the follower has begun its sync.
                 nudge_at = now + waits * self.channels[1 - end].patience_ns
                 self._nudge_at = min(self._nudge_at, nudge_at)
@@ -317,12 +318,13 @@ class Station:
         self._numbered = nonce, before + count
         return before + 1
 
-    def _nudge(self) -> None:
+    def _nudge(self, now: int) -> None:
         """An end's arm is late. If it was lost, it comes with the answer."""
         self._nudge_at = NEVER
         for grant in self._open.values():
             if grant.awaited is not None:
                 self.channels[grant.awaited].probe()
+                self._nudge_at = min(self._nudge_at, now + 3 * (now - grant.opened_at))
 
     def _repeat_heralds(self) -> None:
         self._acknowledged_by = NEVER

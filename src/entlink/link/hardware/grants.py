@@ -124,7 +124,8 @@ class Grants(metaclass=Slotted):
     def arm(self, stamp: int) -> Slot | None:
         """Call once, when the decision with this stamp is safe. Returns its slot if it has one.
 
-        Only the lead's arm needs an answer, as the station then asks for a missing follower's.
+        Only the follower's arm needs an answer, as the station then asks for a missing lead's. It
+        usually comes last, so a herald from a warm memory is that answer.
         """
         if (queued := self.queue.get(stamp)) is None:
             return None

@@ -29,6 +29,7 @@ from entlink.lab.virtual.search.moves import with_moves
 from entlink.lab.virtual.search.noise import with_noise
 from entlink.lab.virtual.search.overdue import with_overdue_order
 from entlink.lab.virtual.search.programs import with_programs
+from entlink.lab.virtual.search.seals import with_brief_streams
 from entlink.lab.virtual.search.standing import with_standing
 from entlink.lab.virtual.search.starts import with_groups, with_starts, with_waiting_set
 from entlink.lab.virtual.search.strikes import (
@@ -230,6 +231,10 @@ def draw_upkeep_case(seed: int) -> Case:
     return with_upkeep(Random(f"upkeep/{seed}"), _draw_plain_case(seed))
 
 
+def draw_seals_case(seed: int) -> Case:
+    return with_brief_streams(Random(f"seals/{seed}"), _draw_plain_case(seed))
+
+
 def draw_tickets_case(seed: int) -> Case:
     return with_double_crashes(Random(f"tickets/{seed}"), _draw_plain_case(seed))
 
@@ -269,7 +274,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
         | {"returns": draw_returns_case, "absences": draw_absences_case}
         | {"revivals": draw_revivals_case, "rounds": draw_rounds_case}
-        | {"tickets": draw_tickets_case, "lanes": draw_lanes_case}
+        | {"seals": draw_seals_case, "tickets": draw_tickets_case, "lanes": draw_lanes_case}
     ).items()
 }
 
