@@ -3,7 +3,7 @@
 import textwrap
 from collections.abc import Iterable
 
-from entlink.model.orders import Lost, Quote, Reason, Terms
+from entlink.model.orders import Lost, Quote, Terms
 from entlink.model.runs import count_between, union
 from entlink.model.time import in_words
 from entlink.monitor.forms import moment
@@ -55,7 +55,7 @@ def _fate(story: Explanation) -> Iterable[str]:
         yield from _fate_of_standing(story, status, status.terms, because)
     elif story.outcome == "unknown" and any(map(_cannot_say, story.ends)):
         yield "No node that answered knows it, and the one where it would be placed cannot say."
-    elif story.outcome == "unconfirmed" and story.reason is Reason.HISTORY_LOST:
+    elif story.outcome == "unconfirmed" and story.reason:
         yield f"Its outcome is not known{because}."
     elif story.outcome in _VERDICTS:
         yield _VERDICTS[story.outcome]
