@@ -1,7 +1,7 @@
 # Ticket books: the rules, and their model
 
 **The problem.** An order waits for two disks before it is acknowledged. So slow syncs double its wait, and one stalled disk stops its links. A *ticket book* moves that sync ahead of the order.
-Tickets are not built yet. This page has the rules to build them by, [the model](tickets_model.py) that checks those rules, and what the lab already tests.
+This page has the rules, [the model](tickets_model.py) that checks them, what changed as the books were built, and what the lab tests.
 
 ## What they gain
 
@@ -31,7 +31,7 @@ The model's rows carry these numbers.
 
 1. **A ticket's ID is `<client>~<peer>~<lane>.<number>`,** such as `3fa91c0b77d2e410~b~2.17`. The peer is the receiver's node, and the lane and number are decimal, from 1. A client begins a *lane* for each peer and receiver,
    and begins new ones with every connection. It numbers the lane's stored orders of at most 1 s, and gives all other orders `<client>~<number>`. A node places such an ID only for that client, and only on the link to that peer. It refuses any other as `id_in_use`.
-2. **A book comes first.** It names a lane, its receiver, its client's lifeline, 256 numbers and a seed, and sets aside `GRANT_PAIRS` pair IDs for each number. The lead uses it once both disks have it, only in its own epoch, and never after closing it.
+2. **A book comes first.** It names a lane, its receiver, its client's lifeline, and 512 numbers, and sets aside 256 pair IDs for each number, from which their labels follow. The lead uses it once both disks have it, only in its own epoch, and never after closing it.
    A ticket covers one order of one grant for that receiver. Any other order under its ID waits for both disks, as today.
 3. **Two memories acknowledge.** Each end arms once its own memory has the order, and the station needs both arms.
 4. **The lead's herald counts as the follower's word.** The follower either declines or arms, and never both. Once the lead has armed, only the follower's word can refuse the order. In silence it gets no answer, and fails.
@@ -41,13 +41,13 @@ The model's rows carry these numbers.
 7. **Planned work closes first.** A stop, restart or upgrade leaves each session, logs the closing and syncs, even if the peer is down. For a move, the drain has the lead close its books and open no more, and the move waits until both disks have that.
 8. **A book that is still open after the merge is in doubt,** and the lead logs that before the epoch. A ticket of it that has no record is never admitted or given an outcome. It is `unconfirmed`, with the reason `in_doubt`. A record always overrules the doubt.
 9. **A holder restores its order with its verdict,** and repeats that until it is `recorded`. The node takes it only for a ticket in doubt that has no record and is not cleared.
-10. **A client retires each old lane.** It names its last used ticket, and the tickets whose verdicts are not yet recorded. That clears all others, which are then `unknown` but still never admitted. Only the lane's client can do so, and it repeats that until both disks have it.
+10. **A client retires each old lane.** It does so once all the lane's verdicts are recorded, and names its last used ticket. That clears all tickets without a record, which are then `unknown` but still never admitted. Only the lane's client can do so, and it repeats that until both disks have it.
 11. **The receiver gets one notice of the book,** that its remaining pairs are lost and in doubt. The node repeats it until the receiver has acknowledged it, whatever was restored or cleared meanwhile, and the library drops repeats.
     No restored order is offered. A receiver resumes a ticket that it has seen, and gets its verdict, or `unconfirmed` once the holder has been waited for as usual.
-12. **An end ships only what both disks have,** and its marks stop before the first order that they lack. The time from the last span to the new epoch is a gap, which no client's word closes. A restored order has the same key in the store as the order that it replaces.
+12. **An end ships only what both disks have,** and its marks stop before the first order that they lack. The time from the last span to the new epoch is a gap, which no client's word closes. The store counts a restored order and the one that it replaces as one request.
 13. **Each end notes its highest used ticket in shared memory,** before it arms, acknowledges or answers. It makes the note as it takes the book. At a catch-up, the tickets above either end's note are unused, and a missing note says nothing. A reboot must erase the notes, so they cannot be in a file on a disk.
 
-Rule 13 can be left out, but should be built. With books for rare clients, nearly every link has one open. Without the notes, killing both ends of an idle link would turn its usage from `presumed` into `incomplete`.
+Rule 13 is not needed for safety. But with books for rare clients, nearly every link has one open. Without the notes, killing both ends of an idle link would turn its usage from `presumed` into `incomplete`.
 
 ### What is logged and sent
 
@@ -56,25 +56,33 @@ Rule 13 can be left out, but should be built. With books for rare clients, nearl
 | Step | Logged | Sent |
 |---|---|---|
 | A lane's first order, or one past the middle of its book | The lead logs the next book, synced. The follower logs it too. | The book goes to the follower. The first order itself waits for both disks. |
-| The lead admits on a ticket. | The order, with its book's stamp and the ticket's block as its grant. The note is raised. | The order goes to the follower at once, and the arm to the station. |
+| The lead admits on a ticket. | The order, with its book's number and the ticket's block as its grant. The note is raised. | The order goes to the follower at once, and the arm to the station. |
 | The follower takes it. | The same. | Its arm, its word to the lead, and `acknowledged` or `incoming` to its client. |
 | The lead has that word or a herald. | | `acknowledged` or `incoming`, and then any pairs. |
 | The holder's verdict | As today, synced. That makes the order safe too. | Then `ended` and `recorded`. |
-| The lane is retired, its client leaves, or the book is used up or old. | The lead logs the book's closing. It is synced if a client waits for it. | The closing goes to the follower. |
-| A session ends, or the node stops. | Closed through this epoch, synced on this disk. | In the next catch-up, with `Marks`, which come after the orders. |
-| The merge leaves a book open. | The doubt, with the lower of the two notes. It is synced with the epoch. | Summaries carry the notes. The receiver gets the notice. |
+| The lane is retired, its client leaves, or the book is used up or old. | The lead logs the book's closing, synced. | The closing goes to the follower. |
+| A session ends, or the node stops. | Closed through this epoch. A stop syncs that on its own disk. | The follower sends it in the next catch-up. The lead acts on it only once its disk has all the orders. |
+| The merge leaves a book open. | The doubt, with the lower of the two notes. It is synced with the epoch. | The follower's books end at its notes. The receiver gets the notice. |
 | A verdict on a ticket in doubt | A decided record, marked `both_ends_restarted`, synced. It has the client's terms, and the ticket's pairs in doubt. | `recorded`. A verdict on a ticket must therefore carry its terms. |
 | A client retires a lane in doubt. | The cleared numbers, synced. | Then the answer. |
 
-These points are argued, and are not in the model.
+### Choices made in building the books
 
-- **Close a book before its first order can expire.** Otherwise a double crash would put a forgotten order's ticket in doubt. A doubt lasts for the retention time. Bound the books of each link and application, and let a lane without one take the ordinary path.
-- **A look-up of a ticket in doubt says `catching_up` until its holder has been waited for,** as `may_yet_be_confirmed` has it for other orders. That is why the book has the lifeline. The checks of `unconfirmed` for living holders can then stay as they are.
-- **A ticket's record is identified by its book's stamp and its name,** in merges and in the store. Its `opened` cannot serve, as a restored order gets a new one. Date a restored order at the end of the gap, so that no liar can change a time that is `complete`.
-- **`CatchUp._review_coverage` names the gap.** A doubt must set `lost_ms`, and start `since_ms` afresh, even if the operator vouches for the ends.
-- **A catch-up must not forget an old disk's order whose ticket is in doubt.** Today it drops such an order as one that was never safe, and so never served.
-- **`MAX_ORDER_ID` must grow to 128,** since a node's name can have 64 characters.
-- **An ID in a ticket's form needs no claim at a hub.** Its peer names the one worker that can have it, also for look-ups.
+These are argued and searched, and are not in the model. The code is in `link/tickets/`.
+
+| Question | What we chose | What lost, and why |
+|---|---|---|
+| How large is a book? | 512 tickets, renewed at half. | With 256, half a book lasts 256 ms at 500 orders a second, and stalls are 300 ms. To renew at a quarter leaves 192, which is only 2.5 standard deviations above what a stall uses. |
+| How does a book end before its orders expire? | It is closed at half the retention time, used or not. A lane then loses one ticket in 30 minutes, and an idle book costs one comparison every 2 s for its whole link. | An overlapping successor would give one ticket two blocks of pair IDs. To raise a book's first number needs another kind of fact. |
+| What identifies a restored order? | A new `opened`, and the request's `submitted`. Merges and the store already know a request that old disks have admitted twice by that. Clients may name it by any `opened`. | A key made of book and number would touch every comparison of `opened`, and the store's key has the hour as well. An `opened` that the book fixes would break the order of stamps. |
+| What is restored? | A sealed or failed record and then its verdict, as two ordinary facts. So `recorded`, voids and lost pairs need no new code. | To restore the open grant, and let the rules for old disks end it, fails: the station counts pairs by `opened`, and its count of 0 would prove a failure. |
+| When is a restored order dated? | When it is restored. Like any new order, that is after every mark. | The end of the gap needs a stored time, and protects nothing more. |
+| Where are the notes? | In anonymous memory that the supervisor maps before it forks. A note is one word: 54 bits that name the book and the end, and 10 that count. Its place follows from the name. So nothing is allocated, locked or cleaned up, and a hub's workers can change. | Files in `/dev/shm` would also outlast the supervisor, but every killed network would leave one. A note for each link would put every idle lane of a busy link in doubt. |
+| Who judges? | The lead alone, just before its first epoch of a session. It publishes all doubts again each time, so the follower needs no merge. | To merge books at both ends needs tombstones for the closed ones. |
+| Must a catch-up keep an old disk's order whose ticket is in doubt? | No, although we had thought so. To forget it is the same as if that disk had stayed lost, and the doubt stands. | |
+
+A look-up of a ticket in doubt says `catching_up` until its holder has been waited for. Only the requester's node can test the lifeline, so that end says when, in the doubt itself.
+A doubt sets `lost_ms` and starts `since_ms` afresh. An ID in a ticket's form needs no claim at a hub, as its peer names the one worker that can have it.
 
 ### The uses of `safe_stamp`
 
@@ -127,20 +135,19 @@ Four things cannot be promised in full.
 
 ## The checks
 
-The audit's `promises/tickets.py`, the draw `tickets` and the independent rules 3.32 to 3.35 and 11.13 pass on today's code, and each has a forged history or a planted fault that it catches.
-In particular the draw catches nodes that acknowledge from memory with no book. No node says `in_doubt` yet, so the rules on that reason have met only forgeries.
+The audit's `promises/tickets.py`, the draw `tickets` and the independent rules 3.32 to 3.35 and 11.13 came before the code, each with a forged history or a planted fault that it catches.
+`tests/virtual/test_search_of_tickets.py` breaks each rule in the built code, and the search must find that. The draw `lanes` adds short orders to the cases of every other draw, whose own IDs get no tickets.
 
 One rule was too strict at first. It held even an unacknowledged order to its holder's verdict. But a former host had admitted one alone, and when its disk came back the order was `running` for a moment.
 
-**Most of the lab would get no tickets,** because it chooses its own IDs.
+Older rules demand that every acknowledged order has a row. They give way only for a ticket that an application was told is in doubt, and for its link's state.
+They are `unnamed_gap`, `needless_gap` and `wrong_usage` in the search, and 11.1, 11.3 and 11.6 in the independent check.
 
-| Part | What must change |
+The search found these faults in the first version of the books.
+
+| Fault | Cure |
 |---|---|
-| `lab/bench/load/player.py` places each row under `str(row)`. Real and virtual replays both use it. | Leave the ID to the library. The audit finds the row by `Submitted.row`, and not by the name. Keep a way to use own IDs, so that both paths are measured. |
-| `lab/virtual/player.py` uses `o1`, `o2` and so on, and a case's requests have IDs that the checks know beforehand. | `is_made_up` and a case's `short_orders` use the library's IDs. Keep the own IDs in the other draws, and add short orders to some of their cases. |
-| The independent check's Python applications record an order's name before they place it. | They need the name from the library first. The JSON client already uses the ticket's form, and must learn rules 9 to 11. |
-| The audit reads no notice of a book. | It needs a record for that, which reports the book's pairs for `unreported_pair` and `void_not_told`, and excuses `receiver_not_told`. Check that a client shows it once, and only after a double crash. |
-| A virtual `restart` only calls `bequeath` before its kill, and not even that during a sync. A virtual move is always a take-over. | The first must do rule 7, as the audit already counts it as planned. A planned move needs a fault of its own. Virtual nodes need notes that a kill keeps and a power cut erases. |
-
-Some older rules demand today's stronger promise. They must give way only for a ticket whose last look-up says `in_doubt`, or for a link that has one.
-They are `unnamed_gap`, `needless_gap` and `wrong_usage` in the search, and 11.1, 11.3 and 11.6 in the independent check. The last needs it for the date and chance of a restored row.
+| An end whose peer had been removed put its books in doubt. The peer returned, had never crashed, and its client never retired the lane. | A doubt with which no epoch has begun is judged again in the next session. |
+| Such an end closed its books as it judged them. When its peer returned without notes, its own were no longer read, and a retired lane fell into doubt. | Only a merge closes a book. |
+| Such an end said `recorded` and restored nothing. | It restores alone, under a stamp of the epoch to come. |
+| A repeat of a ticket in doubt, while a link copied its archive, was parked and retried without end. | The doubt adds to the reasons to wait, and hides none. |
