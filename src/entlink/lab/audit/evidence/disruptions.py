@@ -346,6 +346,10 @@ class Disruptions:
                 losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
         return any(end >= since and start <= by for start, end in self._seconds(story.link, losses))
 
+    def has_lost_both_disks(self, link: str) -> bool:
+        a, b = (self._spells_of(node, LOSES_DISK) for node in link.split(":"))
+        return any(self._seconds(link, product(a, b)))
+
     def last_double_crash(self, link: str, by: int) -> int:
         """When both ends were last back from one that began by that stamp, or else -FOREVER.
 

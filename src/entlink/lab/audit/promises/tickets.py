@@ -85,7 +85,10 @@ def _since(story: Story, disruptions: Disruptions) -> int:
 def _check_unused(
     story: Story, lookup: Lookup, links: list[str], disruptions: Disruptions, findings: ViolationLog
 ) -> None:
-    """A killed client may have used it after all, and can clear nothing."""
+    """A killed client may have used it after all, and can clear nothing.
+
+    Two old disks may be from before a lane was retired, which its client does only once.
+    """
     state, is_lost = lookup.answer.state, disruptions.ever_killed(applications(story)[0])
     if state in ("running", "failed") and not is_lost:
         findings.violation(Kind.UNKNOWN_ORDER, f"nobody used it, but it is {state}", story.name)
@@ -96,6 +99,8 @@ def _check_unused(
     if not cleared_at:
         detail = "unused and in doubt, though its link's ends had not both crashed"
         findings.violation(Kind.NEEDLESS_DOUBT, detail, story.name)
+    elif any(map(disruptions.has_lost_both_disks, links)):
+        return
     elif not is_lost and max(cleared_at) < disruptions.clocks.earliest(lookup.asked):
         detail = "unused and still in doubt, though its client has returned"
         findings.violation(Kind.NOT_RESTORED, detail, story.name)

@@ -19,7 +19,7 @@ from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
 from entlink.lab.virtual.search.case import Case, CaseOrder
 from entlink.lab.virtual.search.draw import PATIENCE_S
 from entlink.lab.virtual.search.noise import usual_notice_s
-from entlink.lab.virtual.search.strikes import both_disks_lost
+from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost
 from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of, pair_id
 from entlink.model.orders import Quote, Reason, Terms
@@ -165,6 +165,9 @@ def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
     spells = [r for r in cluster.history if isinstance(r, records.Fault) and r.action == "unlink"]
     answers = [r for r in cluster.history if isinstance(r, records.LookedUp)]
     answers = [answer for answer in answers if not any(_has_left(s, answer) for s in spells)]
+    losers = {fault.target for fault in faults if fault.action in LOSES_DISK}
+    if any({link.a, link.b} <= losers for link in case.links):  # They may undo a lane's retiring.
+        answers = [answer for answer in answers if answer.reason != Reason.IN_DOUBT]
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
         if flow_of(name) not in struck:
             yield Failure("holder_not_heard", f"{name} is unconfirmed")

@@ -240,8 +240,9 @@ def draw_tickets_case(seed: int) -> Case:
 
 
 def draw_lanes_case(seed: int) -> Case:
-    rng = Random(f"lanes/{seed}")
-    return with_lanes(rng, DRAWS[rng.choice(sorted(DRAWS.keys() - {"tickets", "lanes"}))](seed))
+    """In `revivals`, every order must have finished before the faults."""
+    rng, others = Random(f"lanes/{seed}"), DRAWS.keys() - {"tickets", "lanes", "revivals"}
+    return with_lanes(rng, DRAWS[rng.choice(sorted(others))](seed))
 
 
 def _perhaps_naming_clocks(draw: Callable[[int], Case], seed: int) -> Case:
