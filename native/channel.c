@@ -7,6 +7,9 @@
 #include "channel.h"
 
 #define NONCE_BYTES 12
+#define KEY_BYTES 32
+#define TAG_BYTES 16
+#define MAX_FRAME_BYTES (FRAME_BYTES + SEGMENT_BYTES)
 #define SILENCE_NS (100 * MS)
 /* An order with a deadline of 1 s waits 750 ms for its answer, and must then hear of a dead link. */
 #define DOWN_NS (600 * MS)
@@ -15,23 +18,52 @@ static PyObject *bytes(const void *from, size_t size) {
     return PyBytes_FromStringAndSize(from, (Py_ssize_t)size);
 }
 
-/* Calls the cipher of that generation on `text`, which it takes over. */
-static PyObject *apply_cipher(PyObject *ciphers, uint64_t generation, const uint8_t *header,
-                              PyObject *text) {
-    PyObject *nonce = text ? bytes(header + HEADER_BYTES - NONCE_BYTES, NONCE_BYTES) : NULL;
-    PyObject *clear = nonce ? bytes(header, HEADER_BYTES) : NULL;
-    PyObject *which = clear ? PyLong_FromUnsignedLongLong(generation) : NULL;
-    Py_INCREF(ciphers);
-    PyObject *cipher = which ? Py_XNewRef(PyDict_GetItem(ciphers, which)) : NULL;
-    if (which && !cipher) cipher = PyObject_GetItem(ciphers, which);
-    PyObject *done = cipher ? PyObject_CallFunctionObjArgs(cipher, nonce, text, clear, NULL) : NULL;
-    Py_XDECREF(cipher);
-    Py_DECREF(ciphers);
-    Py_XDECREF(which);
-    Py_XDECREF(clear);
-    Py_XDECREF(nonce);
-    Py_XDECREF(text);
-    return done;
+/* libsodium's two functions for ChaCha20-Poly1305. Each returns 0 if it succeeds. */
+typedef unsigned long long Size;
+static int (*sodium_seal)(void *sealed, Size *, const void *frame, Size, const void *header, Size,
+                          const void *unused, const void *nonce, const void *key);
+static int (*sodium_open)(void *frame, Size *, void *unused, const void *sealed, Size,
+                          const void *header, Size, const void *nonce, const void *key);
+
+PyObject *use_cipher(PyObject *Py_UNUSED(module), PyObject *args) {
+    unsigned long long seal, open;
+    if (!PyArg_ParseTuple(args, "KK", &seal, &open)) return NULL;
+    sodium_seal = (void *)(uintptr_t)seal;
+    sodium_open = (void *)(uintptr_t)open;
+    return none();
+}
+
+static const char *key_in(PyObject *key) {
+    if (sodium_seal && PyBytes_CheckExact(key) && Py_SIZE(key) == KEY_BYTES)
+        return PyBytes_AsString(key);
+    return (void *)PyErr_Format(PyExc_ValueError, "there is no cipher for this key");
+}
+
+static bool unseal(const char *key, const uint8_t *header, size_t size, uint8_t *frame) {
+    if (size < HEADER_BYTES + TAG_BYTES || size > HEADER_BYTES + MAX_FRAME_BYTES + TAG_BYTES)
+        return false;
+    const uint8_t *sealed = header + HEADER_BYTES;
+    return !sodium_open(frame, NULL, NULL, sealed, size - HEADER_BYTES, header, HEADER_BYTES,
+                        sealed - NONCE_BYTES, key);
+}
+
+PyObject *opens(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count) {
+    uint8_t frame[MAX_FRAME_BYTES];
+    char *data;
+    Py_ssize_t size;
+    const char *key = expect(count, 2) ? key_in(args[0]) : NULL;
+    if (!key || PyBytes_AsStringAndSize(args[1], &data, &size) < 0) return NULL;
+    return PyBool_FromLong(unseal(key, (uint8_t *)data, (size_t)size, frame));
+}
+
+/* The key at that datagram's generation. If the dictionary lacks it, its `find` gives it. */
+static PyObject *key_for(Channel *self, PyObject *keys, const uint8_t *header, size_t size) {
+    PyObject *generation = PyLong_FromUnsignedLongLong(number_of(header) / self->datagrams_a_key);
+    PyObject *key = generation ? Py_XNewRef(PyDict_GetItem(keys, generation)) : NULL;
+    if (generation && !key)
+        key = PyObject_CallMethod(keys, "find", "ON", generation, bytes(header, size));
+    Py_XDECREF(generation);
+    return key;
 }
 
 /* The subclass says what the exception means, or raises it again. */
@@ -69,22 +101,19 @@ static PyObject *take_messages(Channel *self) {
 }
 
 /* Returns the messages that a sealed datagram completes. It must have a whole header. */
-PyObject *channel_open(Channel *self, const uint8_t *header, size_t sealed_size, Ns now) {
-    char *data;
-    Py_ssize_t size;
+PyObject *channel_open(Channel *self, const uint8_t *header, size_t size, Ns now) {
+    uint8_t frame[MAX_FRAME_BYTES];
     uint64_t number = number_of(header);
     Session *session = &self->session;
     if (!self->open) return reject(self);
     if (session_has_seen(session, number)) return PyList_New(0);
 
-    PyObject *sealed = bytes(header + HEADER_BYTES, sealed_size - HEADER_BYTES);
-    PyObject *frame = apply_cipher(self->open, number / self->datagrams_a_key, header, sealed);
-    if (!frame || PyBytes_AsStringAndSize(frame, &data, &size) < 0) {
-        Py_XDECREF(frame);
-        return fail_to_receive(self);
-    }
-    Receipt receipt = session_receive(session, number, (const uint8_t *)data, (size_t)size, now);
-    Py_DECREF(frame);
+    PyObject *found = key_for(self, self->open, header, size);
+    const char *key = found && found != Py_None ? key_in(found) : NULL;
+    bool is_authentic = key && unseal(key, header, size, frame);
+    Py_XDECREF(found);
+    if (!is_authentic) return PyErr_Occurred() ? NULL : reject(self);
+    Receipt receipt = session_receive(session, number, frame, size - HEADER_BYTES - TAG_BYTES, now);
     if (receipt != TAKEN) return receipt == IMPOSSIBLE ? reject(self) : PyErr_NoMemory();
     if (self->wake_at != NEVER || session->must_send || session->outbound.lost.count)
         self->wake_at = 0;
@@ -133,30 +162,29 @@ static PyObject *send_message(Channel *self, PyObject *const *args, Py_ssize_t c
     return result;
 }
 
-static PyObject *make_frame(const Session *session, Piece piece, bool prompt) {
-    PyObject *frame = bytes(NULL, FRAME_BYTES + (piece.end - piece.start));
-    if (frame) session_write_frame(session, piece, prompt, (uint8_t *)PyBytes_AsString(frame));
-    return frame;
+/* A datagram that has yet to be sealed in place. */
+static PyObject *make_datagram(Channel *self, Piece piece, bool prompt) {
+    size_t size = HEADER_BYTES + FRAME_BYTES + (piece.end - piece.start) + TAG_BYTES;
+    PyObject *datagram = bytes(NULL, size);
+    if (!datagram) return NULL;
+    uint8_t *header = memcpy(PyBytes_AsString(datagram), self->prefix, PREFIX_BYTES);
+    write_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES, piece.number);
+    session_write_frame(&self->session, piece, prompt, header + HEADER_BYTES);
+    return datagram;
 }
 
-/* The route and the sealed datagram, for a frame that it takes over. */
-static PyObject *seal_frame(Channel *self, PyObject *seal, uint64_t number, PyObject *frame) {
-    uint8_t header[HEADER_BYTES];
-    memcpy(header, self->prefix, PREFIX_BYTES);
-    write_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES, number);
-    PyObject *sealed = apply_cipher(seal, number / self->datagrams_a_key, header, frame);
-    PyObject *datagram = NULL, *pair = NULL;
-    char *data;
-    Py_ssize_t size;
-    if (sealed && PyBytes_AsStringAndSize(sealed, &data, &size) == 0 &&
-        (datagram = bytes(NULL, HEADER_BYTES + (size_t)size))) {
-        char *to = PyBytes_AsString(datagram);
-        memcpy(to, header, HEADER_BYTES);
-        memcpy(to + HEADER_BYTES, data, (size_t)size);
+/* Takes the datagram over, and returns it sealed, with its route. */
+static PyObject *seal_datagram(Channel *self, PyObject *keys, PyObject *datagram) {
+    uint8_t *header = (uint8_t *)PyBytes_AsString(datagram), *frame = header + HEADER_BYTES;
+    Size size = (Size)Py_SIZE(datagram) - HEADER_BYTES - TAG_BYTES;
+    PyObject *found = key_for(self, keys, header, HEADER_BYTES), *pair = NULL;
+    const char *key = found ? key_in(found) : NULL;
+    if (key) {
+        sodium_seal(frame, NULL, frame, size, header, HEADER_BYTES, NULL, frame - NONCE_BYTES, key);
         pair = PyTuple_Pack(2, self->route ? self->route : Py_None, datagram);
     }
-    Py_XDECREF(datagram);
-    Py_XDECREF(sealed);
+    Py_XDECREF(found);
+    Py_DECREF(datagram);
     return pair;
 }
 
@@ -164,12 +192,12 @@ static bool send_burst(Channel *self, const Burst *burst, PyObject *out) {
     PyObject *items[WINDOW_DATAGRAMS], *seal = Py_NewRef(self->seal);
     int count = 0, sealed = 0;
     for (; count < burst->count; count++) {
-        items[count] = make_frame(&self->session, burst->at[count].piece, burst->at[count].prompt);
+        items[count] = make_datagram(self, burst->at[count].piece, burst->at[count].prompt);
         if (!items[count]) break;
     }
     bool ok = count == burst->count;
     for (; ok && sealed < count; sealed++) {
-        items[sealed] = seal_frame(self, seal, burst->at[sealed].piece.number, items[sealed]);
+        items[sealed] = seal_datagram(self, seal, items[sealed]);
         ok = items[sealed] != NULL;
     }
     for (int i = 0; ok && i < (burst->doubled ? 2 * count : count); i++)
@@ -276,8 +304,9 @@ static PyObject *begin(Channel *self, PyObject *args) {
     PyObject *seal, *open;
     int dials;
     long long datagrams_a_key, stamp, echo_stamp, echo_receipt, now, keepalive_ns, tick_phase_ns;
-    if (!PyArg_ParseTuple(args, "OOL(LLL)LpLL", &seal, &open, &datagrams_a_key, &stamp, &echo_stamp,
-                          &echo_receipt, &now, &dials, &keepalive_ns, &tick_phase_ns))
+    if (!PyArg_ParseTuple(args, "O!O!L(LLL)LpLL", &PyDict_Type, &seal, &PyDict_Type, &open,
+                          &datagrams_a_key, &stamp, &echo_stamp, &echo_receipt, &now, &dials,
+                          &keepalive_ns, &tick_phase_ns))
         return NULL;
     if (!self->decode || self->seal || datagrams_a_key < 1 || keepalive_ns < MS ||
         keepalive_ns > NEVER)

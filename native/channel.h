@@ -21,7 +21,7 @@ typedef struct {
     Ns wake_at, greet_at;
     PyObject *number; /* of the session, as Python reads it */
     PyObject *route, *encode, *decode, *clock, *budget;
-    PyObject *seal, *open; /* Each maps a generation to its cipher, or is NULL without a session. */
+    PyObject *seal, *open; /* Each maps a generation to its key, or is NULL without a session. */
     uint64_t datagrams_a_key;
     long long rejected;
     uint8_t prefix[PREFIX_BYTES];

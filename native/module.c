@@ -66,7 +66,11 @@ static bool add_number(PyObject *module, const char *name, int64_t value) {
 #define ADD_NUMBER(name) add_number(module, #name, name)
 
 static PyMethodDef functions[] = {
-    METHOD("now_ns", now_ns_function, METH_NOARGS), METHOD("partition", partition, METH_VARARGS), {0},
+    METHOD("now_ns", now_ns_function, METH_NOARGS),
+    METHOD("partition", partition, METH_VARARGS),
+    METHOD("use_cipher", use_cipher, METH_VARARGS),
+    METHOD("opens", opens, METH_FASTCALL),
+    {0},
 };
 
 static PyModuleDef definition = {

@@ -37,6 +37,8 @@ bool succeeded(PyObject *result); /* of a call: it takes that over */
 bool port_send(PyObject *port, PyObject *datagrams, Ns now);
 
 PyObject *partition(PyObject *module, PyObject *arguments);
+PyObject *use_cipher(PyObject *module, PyObject *arguments);
+PyObject *opens(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
 Ns port_wake_at(PyObject *port);
 Ns now_ns(void);
 

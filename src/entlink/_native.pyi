@@ -1,6 +1,6 @@
 """The code that runs for every datagram. Its C source is in native/."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any, Final, Generic, TypeVar
 
 import msgspec
@@ -11,9 +11,12 @@ MAX_DATAGRAMS_PER_TURN: Final[int]
 MAX_RETRY_NS: Final[int]
 WINDOW_DATAGRAMS: Final[int]
 
-_Cipher = Callable[[bytes, bytes, bytes], bytes]
 _Owner = TypeVar("_Owner")
 
+def use_cipher(seal: int, open: int, /) -> None:
+    """Takes the addresses of libsodium's two functions."""
+
+def opens(key: bytes, datagram: bytes, /) -> bool: ...
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
@@ -221,8 +224,8 @@ class SealedStream:
 
     def _begin(
         self,
-        sealers: Mapping[int, _Cipher],
-        openers: Mapping[int, _Cipher],
+        sealers: dict[int, bytes],
+        openers: dict[int, bytes],
         datagrams_a_key: int,
         stamps: tuple[int, int, int],
         now: int,
@@ -231,7 +234,10 @@ class SealedStream:
         tick_phase_ns: int,
         /,
     ) -> None:
-        """Datagram number n is sealed or opened by the cipher at `n // datagrams_a_key`."""
+        """Datagram number n is sealed or opened with the key at `n // datagrams_a_key`.
+
+        A dictionary that lacks it is asked to `find(generation, datagram)`. None rejects that.
+        """
 
     def _end(self) -> None: ...
 

@@ -5,10 +5,10 @@ import os
 import random
 import struct
 import sys
-from collections import defaultdict
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from entlink._native import SealedStream
 from entlink.model.time import MS, NEVER, SECOND
@@ -20,12 +20,17 @@ from tests.support.channels import Network, Note
 SEEDS = int(os.environ.get("FUZZ_SEEDS", "60"))
 PREFIX = channel_prefix("fuzz")
 FRAME = struct.Struct("!7Q?")
-TAG_BYTES = 16
+KEY = bytes(range(32))
+CIPHER = ChaCha20Poly1305(KEY)
 EDGES = (0, 1, 63, 64, 512, 1310, 1 << 20, 1 << 32, NEVER, 1 << 63)
 
 
+class Keys(dict):
+    """Each datagram calls `find`."""
+
+
 class Unsealed(SealedStream):
-    """Its cipher does nothing, and its messages are bytes. `meddle` runs in each call to Python."""
+    """It takes plain datagrams, and its messages are bytes. `meddle` runs in each call to Python."""
 
     def __init__(self, meddle=lambda: None):
         super().__init__(PREFIX, self._pass, self._pass, RemoteClock())
@@ -34,15 +39,22 @@ class Unsealed(SealedStream):
         self.begin((0, 0, 0), dials=True)
 
     def begin(self, stamps, dials, keepalive_ns=SECOND):
-        cipher = lambda _nonce, text, _header: self._pass(text)  # noqa: E731
-        ciphers = defaultdict(lambda: self._pass(cipher))
+        keys = Keys()
+        keys.find = lambda *_: self._pass(KEY)
         self._end()
-        self._begin(ciphers, ciphers, 3, stamps, 0, dials, keepalive_ns, 0)
+        self._begin(keys, keys, 3, stamps, 0, dials, keepalive_ns, 0)
+
+    def take(self, data, now):
+        header, frame = data[: HEADER.size], data[HEADER.size :]
+        sealed = CIPHER.encrypt(header[-12:], frame, header) if frame else b""
+        return self.receive(header + sealed, now)
 
     def frames(self, now):
         self.transmit(now, out := [])
-        assert all(len(data) + TAG_BYTES <= MAX_DATAGRAM_BYTES for _, data in out)
-        return [(HEADER.unpack_from(d)[1], *FRAME.unpack_from(d, HEADER.size)) for _, d in out]
+        assert all(len(data) <= MAX_DATAGRAM_BYTES for _, data in out)
+        parts = ((data[: HEADER.size], data[HEADER.size :]) for _, data in out)
+        frames = ((header, CIPHER.decrypt(header[-12:], rest, header)) for header, rest in parts)
+        return [(HEADER.unpack(header)[1], *FRAME.unpack_from(frame)) for header, frame in frames]
 
     def _pass(self, data):
         self.meddle()
@@ -86,7 +98,7 @@ def test_no_frame_upsets_a_session(seed):
                     offset=near(rng, offset, 3000),
                     segment=bytes(rng.choices((0, 1, 255), (999, 9, 1), k=rng.randrange(1400))),
                 )
-                stream.receive(data[: near(rng, len(data), 1400)], now)
+                stream.take(data[: near(rng, len(data), 1400)], now)
             case 1:
                 stream.send(bytes(rng.choice((0, 9, 400, 1306, 50_000))), rng.choice(list(Pace)))
             case 2:
@@ -125,7 +137,7 @@ def test_segments_that_overlap_in_any_order_give_the_same_messages(seed):
     stream, received = Unsealed(), []
     for number, start in enumerate(starts, 1):
         segment = whole[start : start + rng.randint(500, 1310)]
-        received += stream.receive(datagram(number, offset=start, segment=segment), 0)
+        received += stream.take(datagram(number, offset=start, segment=segment), 0)
     assert received == messages
 
 
@@ -134,9 +146,9 @@ def test_segments_that_overlap_in_any_order_give_the_same_messages(seed):
 )
 def test_an_impossible_frame_is_counted_and_changes_nothing(claim):
     stream = Unsealed()
-    assert stream.receive(datagram(1, **{"segment": bytes(4)} | claim), 5) == []
+    assert stream.take(datagram(1, **{"segment": bytes(4)} | claim), 5) == []
     assert (stream.rejected, stream.heard_at) == (1, 0)
-    assert stream.receive(datagram(1, segment=bytes(4)), 5) == [b""]
+    assert stream.take(datagram(1, segment=bytes(4)), 5) == [b""]
 
 
 def test_wrong_arguments_raise():

@@ -1,12 +1,15 @@
 """A key seals only so many datagrams, and its renewal shows nowhere else."""
 
 from collections import Counter
+from contextlib import suppress
 
 import pytest
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from entlink.model.time import MS, SECOND
-from entlink.wire import channel, keys
+from entlink.wire import channel
+from entlink.wire.handshake import Handshake
 from entlink.wire.header import HEADER
 from tests.support.channels import SECRET, Network, Note
 from tests.wire.test_channel_properties import random_note, replay_something, rough_network
@@ -17,20 +20,32 @@ NEXT_SECRET = b"n" * 32
 
 @pytest.fixture
 def sealed(monkeypatch):
-    """It lists the key and the nonce of every sealing. A key lasts for `FEW` datagrams."""
-    uses = []
+    """It gives the key and nonce of each distinct sealed datagram. A key lasts for `FEW`.
 
-    class Watched:
-        def __init__(self, key):
-            self.key, self.decrypt = key, AESGCM(key).decrypt
+    Another library finds the key, by opening the datagram.
+    """
+    keys, sent, derive, transmit = [], set(), Handshake.send_key, channel.Channel.transmit
 
-        def encrypt(self, nonce, frame, header):
-            uses.append((self.key, nonce))
-            return AESGCM(self.key).encrypt(nonce, frame, header)
+    def send_key(*arguments):
+        keys.append(derive(*arguments))
+        return keys[-1]
 
-    monkeypatch.setattr(keys, "AESGCM", Watched)
+    def watched(own, now, out):
+        transmit(own, now, out)
+        sent.update(data for _, data in out if HEADER.unpack_from(data)[1])
+
+    def use(datagram):
+        header = datagram[: HEADER.size]
+        for key in keys:
+            with suppress(InvalidTag):
+                ChaCha20Poly1305(key).decrypt(header[-12:], datagram[HEADER.size :], header)
+                return key, header[-12:]
+        pytest.fail("no key opens a datagram")
+
+    monkeypatch.setattr(Handshake, "send_key", send_key)
+    monkeypatch.setattr(channel.Channel, "transmit", watched)
     monkeypatch.setattr(channel, "DATAGRAMS_A_KEY", FEW)
-    return uses
+    return lambda: [*map(use, sent)]
 
 
 def converse(seed):
@@ -56,8 +71,9 @@ def converse(seed):
 @pytest.mark.parametrize("seed", range(10))
 def test_no_key_seals_more_than_its_share_and_a_renewal_costs_nothing(seed, request):
     never_renewed = converse(seed)
-    sealed = request.getfixturevalue("sealed")
+    uses = request.getfixturevalue("sealed")
     assert converse(seed) == never_renewed
+    sealed = uses()
     assert len(set(sealed)) == len(sealed) > 20 * FEW
     assert max(Counter(key for key, _ in sealed).values()) == FEW
 
@@ -69,7 +85,7 @@ def test_a_session_outlasts_a_cut_of_many_renewals(sealed):
     network.run(60 * SECOND)
     network.dialer.cut = False
     network.run(SECOND)
-    assert len({key for key, _ in sealed}) > 20
+    assert len({key for key, _ in sealed()}) > 20
     assert network.listener.numbers == [0] and network.listener.channel.session == 1
 
 

@@ -7,7 +7,6 @@ from typing import Any
 from zlib import crc32
 
 import msgspec
-from cryptography.exceptions import InvalidTag
 
 from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, RepeatBudget, SealedStream
 from entlink.model.config import Address
@@ -263,13 +262,10 @@ class Channel(SealedStream, metaclass=Slotted):
         self.on_upset()
 
     def _failed(self, error: BaseException) -> None:
-        if isinstance(error, msgspec.DecodeError):
-            _log.error("%s: ending the session over an unreadable message: %s", self.name, error)
-            self.reset()
-        elif isinstance(error, InvalidTag):
-            self.rejected += 1
-        else:
+        if not isinstance(error, msgspec.DecodeError):
             raise error
+        _log.error("%s: ending the session over an unreadable message: %s", self.name, error)
+        self.reset()
 
     def _refuse(self, error: Mismatch, now: int) -> None:
         """A session outlives its other end, so another version or a move is news even in one."""

@@ -3,22 +3,28 @@
 A datagram's number says which generation of keys seals it, so a renewal needs no message.
 """
 
-from collections.abc import Callable
-from functools import partial
+from nacl._sodium import ffi, lib  # type: ignore[import-not-found]
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
+from entlink._native import opens, use_cipher
 from entlink.wire.handshake import Agreement, Handshake
+from entlink.wire.header import HEADER
 
 DATAGRAMS_A_KEY = 1 << 20
-"""A key seals under 2^27 blocks, far within AES-GCM's limits (journal/key-renewal.md)."""
-
-Cipher = Callable[[bytes, bytes, bytes], bytes]
+"""It is small enough that a busy channel renews within the hour (journal/key-renewal.md)."""
 
 
-class Sealers(dict[int, Cipher]):
-    """The cipher that seals each generation. Only the newest is kept."""
+def _address_of(action: str) -> int:
+    function = ffi.addressof(lib, f"crypto_aead_chacha20poly1305_ietf_{action}")
+    return int(ffi.cast("uintptr_t", function))
+
+
+# PyNaCl brings libsodium, so the native module needs neither its headers nor a call into Python.
+lib.sodium_init()
+use_cipher(_address_of("encrypt"), _address_of("decrypt"))
+
+
+class Sealers(dict[int, bytes]):
+    """The key that seals each generation. Only the newest is kept."""
 
     def __init__(self, handshake: Handshake, agreement: Agreement) -> None:
         self._handshake = handshake
@@ -29,15 +35,14 @@ class Sealers(dict[int, Cipher]):
         self.secret = secret
         self.clear()
 
-    def __missing__(self, generation: int) -> Cipher:
-        key = self._handshake.send_key(self.secret, self._challenges, generation)
+    def find(self, generation: int, _header: bytes) -> bytes:
         self.clear()
-        encrypt = self[generation] = AESGCM(key).encrypt
-        return encrypt
+        key = self[generation] = self._handshake.send_key(self.secret, self._challenges, generation)
+        return key
 
 
-class Openers(dict[int, Cipher]):
-    """The cipher that opens each generation, under every accepted secret.
+class Openers(dict[int, bytes]):
+    """The key that opens each generation, under every accepted secret.
 
     One secret seals, and the dialer picks it. The listener uses the secret of the newest datagram
     that it got. With one secret, only the first datagram of a generation runs any Python.
@@ -51,7 +56,7 @@ class Openers(dict[int, Cipher]):
         self._challenges = agreement.challenges
         self._dials = dials
         self._heard_under = agreement.secret
-        self._newest_nonce = b""
+        self._newest_header = b""
         self._generation = 0
         self.accept(handshake.secrets)
 
@@ -61,36 +66,28 @@ class Openers(dict[int, Cipher]):
         self._keep(self._derive(self._generation))
         return self._sealers.secret in secrets and self._heard_under in secrets
 
-    def __missing__(self, generation: int) -> Cipher:
-        return partial(self._open, generation)
-
-    def _derive(self, generation: int) -> dict[bytes, Cipher]:
-        key_of = self._handshake.receive_key
-        return {
-            secret: AESGCM(key_of(secret, self._challenges, generation)).decrypt
-            for secret in self._secrets
-        }
-
-    def _keep(self, openers: dict[bytes, Cipher]) -> None:
-        self._by_secret = openers
-        self.clear()
-        if len(openers) == 1:
-            (self[self._generation],) = openers.values()
-
-    def _open(self, generation: int, nonce: bytes, sealed: bytes, header: bytes) -> bytes:
+    def find(self, generation: int, datagram: bytes) -> bytes | None:
         """Anyone can write a number, so only an authentic datagram changes what is kept."""
-        openers = self._by_secret if generation == self._generation else self._derive(generation)
-        for secret, decrypt in openers.items():
-            try:
-                frame = decrypt(nonce, sealed, header)
-            except InvalidTag:
+        keys = self._by_secret if generation == self._generation else self._derive(generation)
+        for secret, key in keys.items():
+            if not opens(key, datagram):
                 continue
             if generation > self._generation:
                 self._generation = generation
-                self._keep(openers)
-            if nonce > self._newest_nonce:  # The nonce ends in the datagram's number.
-                self._newest_nonce, self._heard_under = nonce, secret
+                self._keep(keys)
+            if (header := datagram[: HEADER.size]) > self._newest_header:  # It ends in the number.
+                self._newest_header, self._heard_under = header, secret
                 if not self._dials and secret != self._sealers.secret:
                     self._sealers.seal_under(secret)
-            return frame
-        raise InvalidTag
+            return key
+        return None
+
+    def _derive(self, generation: int) -> dict[bytes, bytes]:
+        key_of = self._handshake.receive_key
+        return {secret: key_of(secret, self._challenges, generation) for secret in self._secrets}
+
+    def _keep(self, keys: dict[bytes, bytes]) -> None:
+        self._by_secret = keys
+        self.clear()
+        if len(keys) == 1:
+            (self[self._generation],) = keys.values()
