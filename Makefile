@@ -44,7 +44,7 @@ sanitize: $(VENV)/.installed-dev
 	LD_PRELOAD=$$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
 		PYTHONPATH=build/sanitized $(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 \
 		tests/wire tests/simulator tests/runtime/test_udp.py tests/runtime/test_listener.py \
-		tests/runtime/test_quiet_wakes.py tests/virtual/test_stalls.py
+		tests/runtime/test_syncer.py tests/runtime/test_quiet_wakes.py tests/virtual/test_stalls.py
 
 format: $(VENV)/.installed-dev
 	$(BIN)/ruff check --fix-only .

@@ -35,7 +35,7 @@ def build(target: Path) -> None:
     fresh = target.with_name(f"{os.getpid()}.{target.name}")
     own = shlex.split(f"{os.environ.get('CFLAGS', '')} {os.environ.get('LDFLAGS', '')}")
     command = [*compiler, *FLAGS, *HARDENING, f"-I{headers}", *own, "-o", fresh]
-    if subprocess.call([*command, *sorted(SOURCES.glob("*.c")), "-lm"]):
+    if subprocess.call([*command, *sorted(SOURCES.glob("*.c")), "-lm", "-pthread"]):
         sys.exit(ADVICE.format("the compiler failed, as it says above"))
     fresh.replace(target)
 

@@ -32,7 +32,7 @@ void free_object(void *object) {
     Py_DECREF((PyObject *)type);
 }
 
-static Ns reading(clockid_t clock) {
+Ns reading(clockid_t clock) {
     struct timespec time;
     clock_gettime(clock, &time);
     return time.tv_sec * SECOND + time.tv_nsec;
@@ -84,7 +84,8 @@ PyMODINIT_FUNC PyInit__native(void) {
         (channel_type = add_type(module, &channel_spec)) &&
         (channel_set_type = add_type(module, &channel_set_spec)) &&
         (port_type = add_type(module, &port_spec)) && add_type(module, &successes_spec) &&
-        add_type(module, &poller_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
+        add_type(module, &poller_spec) && add_type(module, &writer_spec) &&
+        ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
         ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
         ADD_NUMBER(WINDOW_DATAGRAMS))
         return module;

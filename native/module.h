@@ -21,7 +21,7 @@ typedef struct {
 } BoundsObject;
 
 extern PyType_Spec bounds_spec, budget_spec, channel_spec, channel_set_spec, poller_spec, port_spec;
-extern PyType_Spec successes_spec;
+extern PyType_Spec successes_spec, writer_spec;
 extern PyTypeObject *bounds_type, *budget_type, *channel_type, *channel_set_type, *port_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
@@ -40,6 +40,7 @@ PyObject *partition(PyObject *module, PyObject *arguments);
 PyObject *use_cipher(PyObject *module, PyObject *arguments);
 PyObject *opens(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
 Ns port_wake_at(PyObject *port);
+Ns reading(clockid_t clock);
 Ns now_ns(void);
 
 /* The last step of a type's `tp_dealloc`. */

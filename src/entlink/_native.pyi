@@ -313,3 +313,29 @@ class BatchPort:
 
     def send(self, datagrams: list[Any], now: int, /) -> None:
         """Each is a route and its bytes. One that cannot be sent is lost."""
+
+class Writer:
+    """A thread that writes and flushes. After each write it adds to the eventfd."""
+
+    def __new__(cls, ended_fd: int, /) -> Writer: ...
+    def start(
+        self,
+        fd: int,
+        path: bytes,
+        device: int,
+        inode: int,
+        least_size: int,
+        offset: int,
+        data: bytes,
+        extra_ns: int,
+        note_path: bytes,
+        note: bytes,
+        /,
+    ) -> bool:
+        """Returns False if no thread can start. Any note is written afterwards, with no flush."""
+
+    def take(self, waits: bool, /) -> tuple[int, int] | None:
+        """Once the write has ended, its status and how long it took.
+
+        The status is 0, an `errno`, or -1 if the path did not show such a file.
+        """

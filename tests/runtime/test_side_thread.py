@@ -12,9 +12,8 @@ def run_out_of_memory():
 
 def test_an_error_on_the_thread_reaches_the_loop():
     ended = []
-    syncer = Syncer(Loop(), lambda error, *_: ended.append(error))
-    assert syncer.get_thread()
-    syncer.start(run_out_of_memory)
+    syncer = Syncer(Loop(), lambda error, *_: ended.append(error), print)
+    assert syncer.start(run_out_of_memory)
     with pytest.raises(MemoryError):
         syncer.finish()
     syncer.start(lambda: None)

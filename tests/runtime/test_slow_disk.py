@@ -54,10 +54,9 @@ def test_a_signal_does_not_end_the_wait_for_a_slow_sync():
             time.sleep(0.002)
             signal.pthread_kill(waiter, signal.SIGUSR2)
 
-    syncer = Syncer(Loop(), lambda error, *_: errors.append(error))
+    syncer = Syncer(Loop(), lambda error, *_: errors.append(error), print)
     handler = signal.signal(signal.SIGUSR2, lambda *_: None)
-    assert syncer.get_thread()
-    syncer.start(sync)
+    assert syncer.start(sync)
     syncer.finish()
     signal.signal(signal.SIGUSR2, handler)
     assert errors == [None]

@@ -30,7 +30,7 @@ class Keys(dict):
 
 
 class Unsealed(SealedStream):
-    """It takes plain datagrams, and its messages are bytes. `meddle` runs in each call to Python."""
+    """It takes plain datagrams, and messages of bytes. `meddle` runs in each call to Python."""
 
     def __init__(self, meddle=lambda: None):
         super().__init__(PREFIX, self._pass, self._pass, RemoteClock())

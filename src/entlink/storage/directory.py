@@ -5,9 +5,13 @@ import fcntl
 import logging
 import os
 import shutil
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from entlink._native import Writer
+from entlink.model.slotted import Slotted
+from entlink.model.time import SECOND
 from entlink.storage.disk import (
     FORMAT_VERSION,
     LOGS,
@@ -16,6 +20,7 @@ from entlink.storage.disk import (
     SYNCED,
     File,
     NewerFormat,
+    Put,
     read_patiently,
 )
 from entlink.storage.interface import DiskError
@@ -40,16 +45,16 @@ def ledger_files(directory: Path) -> list[Path]:
     return [*filter(exists, fixed), *archive, *shelf]
 
 
-def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:
+def _failure(doing: str, path: Path | str | bytes, error: OSError) -> DiskError:
     state = "full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unusable"
-    return DiskError(f"the disk is {state}: cannot {doing} {path}: {error.strerror}")
+    return DiskError(f"the disk is {state}: cannot {doing} {os.fsdecode(path)}: {error.strerror}")
 
 
 def _open_private(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
 
 
-def _is_at(path: Path, opened: os.stat_result, least_size: int = 0) -> bool:
+def _is_at(path: Path | bytes, opened: os.stat_result, least_size: int = 0) -> bool:
     try:
         named = os.stat(path)
     except FileNotFoundError:
@@ -80,16 +85,16 @@ def _network_folder(path: Path) -> Path:
     return next((each.parent for each in path.parents if each.name == _DATA), Path(path.anchor))
 
 
-class RealFile:
+class RealFile(metaclass=Slotted):
     """Implements `File`."""
 
-    def __init__(self, path: Path, open_files: "set[RealFile]") -> None:
-        self._path = path
+    def __init__(self, path: Path, folder: "Directory") -> None:
+        self._path, self._folder = bytes(path), folder
+        self._synced_path = bytes(path.with_name(SYNCED))
         self._fd = _open_private(path)
         self._opened = os.fstat(self._fd)
         self._least_size = self._opened.st_size
-        self._open_files = open_files
-        open_files.add(self)
+        folder.open_files.add(self)
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
         try:
@@ -99,9 +104,30 @@ class RealFile:
             _flush(self._fd)
         except OSError as error:
             raise _failure("write", self._path, error) from error
-        if not self.is_in_place():
-            raise DiskError(f"{self._path} was deleted, replaced or shortened while in use")
-        self._least_size = max(self._least_size, offset + len(data))
+        if extra_ns := self._folder.extra_flush_ns():
+            time.sleep(extra_ns / SECOND)
+        if failure := self._note_put(offset + len(data), self.is_in_place()):
+            raise failure
+
+    def begin(self, put: Put, writer: Writer) -> bool:
+        """Have the writer do that job, if it can get a thread. Give its status to `end`."""
+        return writer.start(
+            *(self._fd, self._path, self._opened.st_dev, self._opened.st_ino, self._least_size),
+            *(put.offset, put.data, self._folder.extra_flush_ns(), self._synced_path, put.reach),
+        )
+
+    def end(self, put: Put, status: int) -> DiskError | None:
+        if status > 0:
+            return _failure("write", self._path, OSError(status, os.strerror(status)))
+        return self._note_put(put.offset + len(put.data), not status or self.is_in_place())
+
+    def _note_put(self, end: int, is_in_place: bool) -> DiskError | None:
+        if not is_in_place:
+            name = os.fsdecode(self._path)
+            return DiskError(f"{name} was deleted, replaced or shortened while in use")
+        if end > self._least_size:
+            self._least_size = end
+        return None
 
     def is_in_place(self) -> bool:
         return _is_at(self._path, self._opened, self._least_size)
@@ -114,7 +140,7 @@ class RealFile:
             raise _failure("shrink", self._path, error) from error
 
     def close(self) -> None:
-        self._open_files.remove(self)
+        self._folder.open_files.remove(self)
         os.close(self._fd)
 
 
@@ -123,7 +149,7 @@ class Directory:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._open_files: set[RealFile] = set()
+        self.open_files: set[RealFile] = set()
         self._lock: int | None = None
         self._reads, self._read = BoundedReads(), read_file
         try:
@@ -155,6 +181,10 @@ class Directory:
         """Call once the node has started, for which it must wait however long that takes."""
         self._read = self._reads.read
 
+    def extra_flush_ns(self) -> int:
+        """An injected fault can make each flush take so much longer."""
+        return 0
+
     def names(self) -> list[str]:
         try:
             return os.listdir(self._path)
@@ -164,7 +194,7 @@ class Directory:
     def open(self, name: str) -> File:
         file = None
         try:
-            file = RealFile(self._path / name, self._open_files)
+            file = RealFile(self._path / name, self)
             flush_path(self._path)
         except OSError as error:
             if file:
@@ -273,5 +303,5 @@ class Directory:
         _make_durably(self._path)
 
     def _close_files(self) -> None:
-        for file in list(self._open_files):
+        for file in list(self.open_files):
             file.close()

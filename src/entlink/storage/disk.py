@@ -3,6 +3,8 @@
 from contextlib import suppress
 from typing import Protocol
 
+from msgspec import Struct
+
 from entlink.storage.interface import DiskError
 
 FORMAT_VERSION = 6
@@ -88,6 +90,23 @@ class Disk(Protocol):
 
     def close(self) -> None:
         """Close its files too."""
+
+
+class Put(Struct):
+    """The job of a usual sync. It is plain data, so that a host can do it without Python."""
+
+    disk: Disk
+    file: File
+    offset: int
+    data: bytes
+    reach: bytes = b""
+    """What to cache as `SYNCED` afterwards, if anything."""
+
+    def __call__(self) -> None:
+        self.file.put(self.offset, self.data)
+        if self.reach:
+            with suppress(DiskError):
+                self.disk.cache(SYNCED, self.reach)
 
 
 def read_patiently(disk: Disk, name: str, offset: int = 0, size: int | None = None) -> bytes:

@@ -2,11 +2,22 @@
 
 from collections.abc import Callable, Generator
 
+from msgspec import Struct
+
 from entlink.storage.interface import DiskError
 
 Job = Callable[[], None]
 Jobs = Generator[Job, None, None]
 """The code between the jobs runs on the caller's thread, and gets each job's `DiskError`."""
+
+
+class Chore(Struct):
+    """A job that leaves the current log alone, so a usual sync can run beside it."""
+
+    work: Job
+
+    def __call__(self) -> None:
+        self.work()
 
 
 def attempt(job: Job) -> DiskError | None:

@@ -7,7 +7,6 @@ far the archive reaches, and writing it is the one atomic step, so the two alway
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -128,7 +127,7 @@ class DiskLedger(metaclass=Slotted):
     def close(self) -> None:
         """Release the disk. What was not written is lost, as in a kill."""
         if self._has_synced and not self._is_writing:
-            self._logs.note_reach(self._logs.current.end)
+            self._logs.note_reach()
         self._disk.close()
 
     @property
@@ -157,8 +156,9 @@ class DiskLedger(metaclass=Slotted):
         self._is_writing, self._syncing = True, len(self._unframed)
         if not self._syncing:
             return _nothing
-        self._has_synced, work = True, self._logs.prepare_frame(self._unframed)
-        return partial(self._sync_and_note, work) if self._notes_reach else work
+        work = self._logs.prepare_frame(self._unframed, notes_reach=self._notes_reach)
+        self._has_synced, self._notes_reach = True, False
+        return work
 
     def end_sync(self, succeeded: bool) -> None:
         self._is_writing = False
@@ -280,11 +280,6 @@ class DiskLedger(metaclass=Slotted):
         """Its entries are from another ledger, whose spool was whole for only so long."""
         missed_ns = self._running_ns - whole_for_ns
         self._archive.unwritten_ns = max(self._archive.unwritten_ns, missed_ns)
-
-    def _sync_and_note(self, sync: Job) -> None:
-        sync()
-        self._notes_reach = False
-        self._logs.note_reach(self._logs.current.next_end)
 
     def _check_files(self) -> None:
         names_before = self._file_names

@@ -5,13 +5,12 @@ Overwriting zeros changes no file metadata, which makes a flush a third cheaper 
 """
 
 import struct
-from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 from zlib import crc32
 
 from entlink.model.slotted import Slotted
-from entlink.storage.disk import FORMAT_VERSION, Disk, NewerFormat, read_patiently
+from entlink.storage.disk import FORMAT_VERSION, Disk, NewerFormat, Put, read_patiently
 
 GROWTH_BYTES = 64 << 10
 MAX_IDLE_BYTES = 512 << 10
@@ -118,7 +117,7 @@ class LogFile(metaclass=Slotted):
         self.advance()
         self.checkpoint_end = self.end
 
-    def prepare_frame(self, records: bytearray) -> Callable[[], None]:
+    def prepare_frame(self, records: bytearray) -> Put:
         """The work that adds these records, all or none. If that succeeds, call `advance`."""
         return self._prepare(_frame(self._mark, self.end, records))
 
@@ -152,7 +151,7 @@ class LogFile(metaclass=Slotted):
             self._file.put(0, _ZEROS[:size] if size <= len(_ZEROS) else bytes(size))
             self._dirty_end = 0
 
-    def _prepare(self, data: bytes) -> Callable[[], None]:
+    def _prepare(self, data: bytes) -> Put:
         """A write at the end, which zeroes what a failed one left, and grows the file if due."""
         end = self.end + len(data)
         if end > self._dirty_end:
@@ -161,7 +160,7 @@ class LogFile(metaclass=Slotted):
         if end > self._size:
             padded_end += -padded_end % GROWTH_BYTES
         self._put_ends = end, padded_end
-        return partial(self._file.put, self.end, data.ljust(padded_end - self.end, b"\0"))
+        return Put(self._disk, self._file, self.end, data.ljust(padded_end - self.end, b"\0"))
 
     def _frames(self, found: bytes) -> Iterator[bytes]:
         offset = 0

@@ -5,13 +5,14 @@ The idle log is kept as long as the other, so that a checkpoint can free a disk 
 
 import logging
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from zlib import crc32
 
 from entlink.storage.disk import LOGS, SYNCED, Disk
 from entlink.storage.interface import DiskError
+from entlink.storage.jobs import Job
 from entlink.storage.log import MAX_IDLE_BYTES, LogFile
 
 _REACH = struct.Struct("!QQ")
@@ -29,7 +30,6 @@ class LogPair:
         self._disk = disk
         self._is_rewritten = self._idle_in_doubt = False
         self._reserved_for = 0
-        self._noted = (0, 0)
 
     @property
     def is_blank(self) -> bool:
@@ -58,18 +58,17 @@ class LogPair:
             )
         return records
 
-    def note_reach(self, end: int) -> None:
+    def note_reach(self) -> None:
         """Let a start tell synced frames that are gone from a torn one. This flushes nothing."""
-        reach = self.current.generation, end
-        if self._is_rewritten and reach != self._noted:
-            data = _REACH.pack(*reach)
+        if self._is_rewritten:
             with suppress(DiskError):
-                self._disk.cache(SYNCED, data + crc32(data).to_bytes(4))
-                self._noted = reach
+                self._disk.cache(SYNCED, self._reach_note(self.current.end))
 
-    def prepare_frame(self, records: bytearray) -> Callable[[], None]:
+    def prepare_frame(self, records: bytearray, *, notes_reach: bool) -> Job:
         """The work that makes these records durable. If it succeeds, call `current.advance`."""
         work = self.current.prepare_frame(records)
+        if notes_reach:
+            work.reach = self._reach_note(self.current.next_end)
         is_ready = self._is_rewritten and not self._idle_in_doubt
         if is_ready and self.current.reach <= self._reserved_for:
             return work
@@ -95,6 +94,10 @@ class LogPair:
         with suppress(DiskError):
             self._idle.reserve(self._reserved_for)
 
+    def _reach_note(self, end: int) -> bytes:
+        data = _REACH.pack(self.current.generation, end)
+        return data + crc32(data).to_bytes(4)
+
     def _read_reach(self) -> tuple[int, ...]:
         with suppress(DiskError):
             data = self._disk.read(SYNCED)
@@ -113,7 +116,7 @@ class LogPair:
             self._idle.erase()
             self._is_rewritten = True
 
-    def _prepare_for(self, work: Callable[[], None]) -> None:
+    def _prepare_for(self, work: Job) -> None:
         self._idle.reopen_if_lost()
         self._rewrite_once()
         if self._idle_in_doubt:  # A failed checkpoint may be whole, and would hide later records.

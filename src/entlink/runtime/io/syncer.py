@@ -1,29 +1,80 @@
-"""Runs all of a node's writes on a thread, so that the node answers however slow its disk is."""
+"""Runs all of a node's writes on other threads, so that it answers however slow its disk is.
 
+A native thread writes the usual frame of the log. A Python thread has every other job, in order.
+"""
+
+import os
 from collections.abc import Callable
 from functools import partial
+from select import EPOLLET, EPOLLIN
+from typing import cast
 
+from entlink._native import Writer
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.side_thread import SideThread
 from entlink.runtime.linux import now_ns
+from entlink.storage.directory import RealFile
+from entlink.storage.disk import Put
 from entlink.storage.interface import DiskError
-from entlink.storage.jobs import Job, attempt
+from entlink.storage.jobs import Chore, Job, attempt
+
+_Ended = tuple[Job, DiskError | None, int]
 
 
-class Syncer(SideThread[tuple[DiskError | None, int]]):
-    """One sync at a time. On the loop's thread, `done` gets its error, the time and its length."""
+class Syncer:
+    """It takes one sync at a time, and one chore beside that."""
 
-    def __init__(self, loop: Loop, done: Callable[[DiskError | None, int, int], None]) -> None:
-        super().__init__(loop, "syncs", lambda result, now: done(result[0], now, result[1]))
+    def __init__(
+        self,
+        loop: Loop,
+        synced: Callable[[DiskError | None, int, int], None],
+        did_chore: Callable[[DiskError | None, int], None],
+    ) -> None:
+        """On the loop's thread, these get the error and the time, and a sync's length."""
+        self._synced, self._did_chore = synced, did_chore
+        self._thread = SideThread(loop, "syncs", self._end_job)
+        self._behind_chore: Job | None = None
+        self._put: Put | None = None
+        self._writer = Writer(ended := os.eventfd(0, os.EFD_CLOEXEC))
+        loop.watch(ended, self._end_put, EPOLLIN | EPOLLET)  # which saves reading it
 
-    def run(self, sync: Job) -> None:
-        """Here and now, for a process that cannot have another thread."""
-        self._done(_timed(sync), now_ns())
+    @property
+    def is_busy(self) -> bool:
+        return self._put is not None or self._thread.is_busy
 
-    def start(self, sync: Job) -> None:
-        self.submit(partial(_timed, sync))
+    def start(self, job: Job) -> bool:
+        """Returns False if no thread could start, so that it has done the job itself."""
+        if type(job) is Put and cast(RealFile, job.file).begin(job, self._writer):
+            self._put = job
+        elif self._thread.is_busy:
+            self._behind_chore = job
+        elif self._thread.get_thread():
+            self._thread.submit(partial(_timed, job))
+        else:
+            self._end_job(_timed(job), now_ns())
+            return False
+        return True
+
+    def finish(self) -> None:
+        """Waits for one job that was started."""
+        self._end_put(0, waits=True) if self._put else self._thread.finish()
+
+    def _end_put(self, _events: int, waits: bool = False) -> None:
+        if (put := self._put) and (ended := self._writer.take(waits)):
+            self._put = None
+            self._synced(cast(RealFile, put.file).end(put, ended[0]), now_ns(), ended[1])
+
+    def _end_job(self, ended: _Ended, now: int) -> None:
+        job, error, took_ns = ended
+        if type(job) is not Chore:
+            self._synced(error, now, took_ns)
+            return
+        self._did_chore(error, now)
+        if sync := self._behind_chore:
+            self._behind_chore = None
+            self.start(sync)
 
 
-def _timed(sync: Job) -> tuple[DiskError | None, int]:
+def _timed(job: Job) -> _Ended:
     began_at = now_ns()
-    return attempt(sync), now_ns() - began_at
+    return job, attempt(job), now_ns() - began_at

@@ -76,7 +76,7 @@ class NodeHost:
         self._node.use_wall_clock(time.time_ns)
         if machine:
             self._node.load.share(machine)
-        self._syncer = Syncer(loop, self._node.synced)
+        self._syncer = Syncer(loop, self._node.synced, lambda *_: None)
         self.udp, self._listener = self._listen()
         loop.tend(self._node.channels, self.udp, self.udp.fileno())
         self._names.look_up(hosts_of_links(settings.network))
@@ -94,12 +94,9 @@ class NodeHost:
             self._send(out, now)
             if out.checkpoint:
                 node.checkpoint(now)
-            elif out.sync and not self._syncer.get_thread():
-                self._syncer.run(out.sync)
+            elif out.sync and not self._syncer.start(out.sync):
                 node.note_blocked(now_ns())
             elif not out.more:
-                if out.sync:
-                    self._syncer.start(out.sync)
                 return out.wake_at if out.wake_at < listener.wake_at else listener.wake_at
 
     def reload(self) -> None:
