@@ -20,7 +20,9 @@ def run(main):
 
 def pacer_for(assignment):
     freezes = SimpleNamespace(thawed_at=0, expect=lambda *_: None)
-    return generator._Generator(assignment, None, freezes, asyncio.get_running_loop())
+    return generator._Generator(
+        assignment, SimpleNamespace(held=[]), freezes, asyncio.get_running_loop()
+    )
 
 
 def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch, tmp_path):

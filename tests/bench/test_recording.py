@@ -1,12 +1,12 @@
 from random import Random
 
-import msgspec
 import pytest
 
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.audit.records import VERSION, Asked, Header
 from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.load.player import Player
 from entlink.lab.bench.load.succession import read_legacy
 from entlink.lab.bench.recording import (
     Recorder,
@@ -15,10 +15,12 @@ from entlink.lab.bench.recording import (
     pack,
     parts_in,
     read_part,
-    tail_of,
 )
+from entlink.lab.scenario import Order
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
+from entlink.wire import client_messages as wire
+from tests.support.scripted_node import Script, measured
 
 KEY = Asked("measure", 100, 0.9, 1000)
 
@@ -56,18 +58,32 @@ def test_a_recorder_that_is_never_closed_loses_nothing(tmp_path, seed):
             written.append(records.Started(t, "a", "x" * int(2 ** rng.uniform(0, 16))))
             recorder.write(written[-1])
             assert list(read_part(path)) == written
-        assert tail_of(path).stat().st_mode & 0o077 == 0
     assert list(read_part(path)) == written and list(tmp_path.iterdir()) == [path]
 
 
-def test_a_kill_while_the_tail_moves_to_the_part_neither_loses_nor_repeats_a_record(tmp_path):
-    path, written = next_part(tmp_path), [records.RunStarted(1), records.RunEnded(2)]
-    with Recorder(path, "one") as recorder, path.open("ab", buffering=0) as part:
-        for each in written:
-            recorder.write(each)
-        for byte in msgspec.json.Encoder().encode_lines(written):
-            part.write(bytes([byte]))
-            assert list(read_part(path))[1:] == written
+def test_held_records_are_written_once_by_a_flush_or_at_the_end(tmp_path):
+    path, held = next_part(tmp_path), [records.RunStarted(1), records.RunEnded(2)]
+    with Recorder(path, "one") as recorder:
+        recorder.held.append(held[0])
+        recorder.flush()
+        recorder.held.append(held[1])
+        assert list(read_part(path))[1:] == held[:1]
+    assert list(read_part(path))[1:] == held
+
+
+def test_a_player_saves_a_streams_records_before_the_node_hears_of_them():
+    script, held, saved = Script(), [], []
+    player = Player(script.session, "a", "alice", held.append, lambda: script.now)
+    player.save_records = lambda: saved.__setitem__(slice(None), held)
+    player.submit(0, Order(0, "alice", "a", "b", "measure", 6, 0.9, 1000, False, 0))
+    assert [type(each) for each in saved] == [records.Submitted]
+    name = saved[0].order
+    for line in wire.Acknowledged(name, 0.99), measured(name, 0, 2), wire.Ended(name, "failed"):
+        script.say(line)
+        for event in iter(script.session.next_event, None):
+            player.handle(event)
+            assert saved == held
+    assert {records.Measured, records.Outcome} < set(map(type, saved))
 
 
 def test_a_part_that_was_not_copied_whole_is_named(tmp_path):

@@ -1,7 +1,6 @@
 """Files of audit records: written as things happen, packed for copying, and joined."""
 
 import gzip
-import mmap
 import os
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -17,53 +16,35 @@ from entlink.runtime.config.files import PRIVATE
 
 CHUNK_BYTES = 1 << 22
 HEADER_START = b'{"type":"header"'
-TAIL_BYTES = 1 << 15
-_PLACE_BYTES = 8
-_encode = msgspec.json.Encoder().encode
+_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Recorder:
-    """One part of a record file. A record outlives a kill once it is written.
-
-    The latest records are in the part's *tail*, a small mapped file, and so need no system call.
-    The tail starts with their place in the part, and zeros follow them.
-    """
+    """One part of a record file. A record outlives a kill once it is written or flushed."""
 
     def __init__(self, path: Path, clock: str) -> None:
-        self._path, self._file = path, open(path, "ab", opener=_private)  # noqa: SIM115
-        with open(tail_of(path), "w+b", buffering=0, opener=_private) as tail:
-            tail.write(bytes(TAIL_BYTES))
-            self._tail = mmap.mmap(tail.fileno(), TAIL_BYTES)
-        self._spill(_encode(Header(VERSION, clock)) + b"\n")
+        self._file = open(path, "ab", opener=_private)  # noqa: SIM115
+        self.held: list[HistoryRecord | TruthRecord] = []
+        """These wait for `flush`. Records cost far less in a batch, when the encoder is warm."""
+        self.write(Header(VERSION, clock))
 
     def write(self, record: HistoryRecord | TruthRecord) -> None:
+        self._file.write(_encode_lines((record,)))
+        self._file.flush()
+
+    def flush(self) -> None:
         """A signal's handler must not call this."""
-        line = _encode(record) + b"\n"
-        try:
-            self._tail.write(line)
-        except ValueError:  # The line does not fit.
-            self._spill(line)
+        if self.held:
+            self._file.write(_encode_lines(self.held))
+            self._file.flush()
+            self.held.clear()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._file, self._tail:
-            self._spill(b"")
-        tail_of(self._path).unlink()
-
-    def _spill(self, line: bytes) -> None:
-        """Move the tail's records to the part, and add this line."""
-        file, tail = self._file, self._tail
-        file.write(tail[_PLACE_BYTES : tail.tell()] + line)
-        file.flush()
-        tail[_PLACE_BYTES:] = bytes(TAIL_BYTES - _PLACE_BYTES)
-        tail.seek(0)
-        tail.write(file.tell().to_bytes(_PLACE_BYTES))
-
-
-def tail_of(part: Path) -> Path:
-    return part.with_name(f"{part.name}.tail")
+        with self._file:
+            self.flush()
 
 
 def parts_in(folder: Path) -> list[Path]:
@@ -127,23 +108,10 @@ def _whole_lines(path: Path) -> Iterator[bytes]:
     file: IO[bytes] | gzip.GzipFile = gzip.open(path) if path.suffix == ".gz" else path.open("rb")  # noqa: SIM115
     with file:
         try:
-            place, latest = _read_tail(path)
             while chunk := file.read(CHUNK_BYTES) + file.readline():
-                yield (lines := chunk[: chunk.rfind(b"\n") + 1])
-                place -= len(lines)
-            if latest and place <= 0:  # The part may have got some of these too.
-                yield latest[-place : latest.rfind(b"\n") + 1]
+                yield chunk[: chunk.rfind(b"\n") + 1]
         except (EOFError, zlib.error, gzip.BadGzipFile) as error:
             raise BenchError(f"{path} is damaged or was not copied whole: {error}") from None
-
-
-def _read_tail(part: Path) -> tuple[int, bytes]:
-    """The latest records of a recorder that has not closed, and their place in the part."""
-    try:
-        tail = tail_of(part).read_bytes()
-    except FileNotFoundError:
-        return 0, b""
-    return int.from_bytes(tail[:_PLACE_BYTES]), tail[_PLACE_BYTES:].partition(b"\0")[0]
 
 
 def _private(path: str, flags: int) -> int:

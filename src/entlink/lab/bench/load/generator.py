@@ -43,8 +43,8 @@ LATENESS_STEP_NS = 50 * US
 MAX_AHEAD_NS = 120 * US
 AHEAD_STEP_NS = 2 * US
 """Waking up and preparing a release take time, so they start about that long before it is due."""
-OBJECTS_PER_COLLECTION = 400
-"""Only young ones, between turns: a full collection would stop every application here."""
+RECORDS_PER_BATCH = 200
+"""A kill takes the records that are held, which are at most PROGRESS_EVERY_S old."""
 
 
 class Assignment(Struct, frozen=True):
@@ -112,12 +112,14 @@ async def _serve(
     gc.freeze()
     gc.disable()
 
-    def record_freezes() -> None:
+    def write_records() -> None:
         while frozen:
-            recorder.write(frozen.popleft())
+            recorder.held.append(frozen.popleft())
+        recorder.flush()
 
     def report() -> None:
-        record_freezes()
+        write_records()
+        gc.collect(1)  # A full collection would stop every application here.
         if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
             pipe.send(generator.progress())
         loop.call_later(PROGRESS_EVERY_S, report)
@@ -130,7 +132,7 @@ async def _serve(
         elif command == "cancel":
             generator.cancel_open()
         else:
-            record_freezes()
+            write_records()
             os.set_blocking(pipe.fileno(), True)
             pipe.send(generator.progress(last=True))
             os._exit(0)  # The record has ended, so the clients must do nothing more.
@@ -144,7 +146,8 @@ class _Application:
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
         shared = generator.tally, generator.failures
-        self.player = Player(session, node, app, recorder.write, now_ns, None, *shared)
+        self.player = Player(session, node, app, recorder.held.append, now_ns, None, *shared)
+        self.player.save_records = recorder.flush
         self.player.on_earlier_wake = partial(generator.schedule_release, self)
 
     def _handle(self, event: Event) -> None:
@@ -190,6 +193,7 @@ class _Generator:
             # that it is not the first.
             application.player.start(legacy.cursors.get(seat, ()))
             application.connection.flush_soon()
+        recorder.flush()
 
     def begin(self, command: BeginLoad) -> None:
         due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)
@@ -264,7 +268,8 @@ class _Generator:
             wake_at = releases[0][0] - self._ahead_ns
         self._loop.wake_at = wake_at
         self._freezes.expect(wake_at, now_ns(), deadlines.earliest)
-        if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
+        if len(self._recorder.held) > RECORDS_PER_BATCH:
+            self._recorder.flush()
             gc.collect(1)
 
     def _release(self, application: _Application, at: int) -> None:

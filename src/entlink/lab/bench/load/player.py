@@ -49,6 +49,8 @@ class Player:
         """The orders placed here: `open`, or their outcome. Players may share one."""
         self.on_earlier_wake: Callable[[], object] = int
         """A host that does not look at `wake_at` after each event sets this."""
+        self.save_records: Callable[[], object] = int
+        """A host that holds records back sets this. A successor needs all those of streams."""
         self._session = session
         self._node, self._app = node, app
         self._record = record
@@ -101,6 +103,8 @@ class Player:
                 deadline_at and self._true_time(deadline_at),
             )
         )
+        if placed.is_resumable:
+            self.save_records()
 
     def advance(self) -> None:
         """Release the qubits that have been held for long enough."""
@@ -124,6 +128,8 @@ class Player:
     def handle(self, event: events.Event) -> None:
         if handler := _HANDLERS.get(type(event)):
             handler(self, event)
+            if self._streams:
+                self.save_records()
 
     def _on_ready(self, event: events.PairsReady) -> None:
         order = event.order
@@ -231,8 +237,9 @@ class Player:
         self._streams[order.name] = order
 
     def _close(self, order: ClientOrder, state: str) -> None:
-        if self._streams:
+        if order.is_resumable:
             self._streams.pop(order.name, None)
+            self.save_records()
         if self._open.pop(order.name, None):
             self.tally["open"] -= 1
             self.tally[state] += 1

@@ -16,7 +16,7 @@ from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.lab.bench.multihost.kit import Kit, Manifest, ReplayPlan
 from entlink.lab.bench.multihost.moves import Move, MoveWatch, node_hosts, station_hosts
-from entlink.lab.bench.recording import Recorder, next_part, pack, tail_of
+from entlink.lab.bench.recording import Recorder, next_part, pack
 from entlink.lab.bench.stage import POLL_S, ReplayStage, Say, open_stage
 from entlink.lab.bench.usage import Usage
 from entlink.lab.scenario import read_scenario
@@ -261,4 +261,3 @@ def _pack_records(kit: Kit, share: ShareFolder, state: ShareState) -> None:
         for part in folder.glob("*.jsonl"):
             pack(part, folder)
             part.unlink()
-            tail_of(part).unlink(missing_ok=True)
