@@ -7,7 +7,6 @@ import os
 import select
 import signal
 import sys
-import time
 from collections import Counter, deque
 from functools import partial
 from multiprocessing.connection import Connection as Pipe
@@ -37,14 +36,15 @@ WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers. Only a timer can show that the process was frozen."""
 WARY_NS = 100 * MS
 """Freezes come in spells. So long after one, the gap is half of the tightest verdict margin."""
-PROGRESS_EVERY_S = 0.1
+PROGRESS_EVERY_S, BUSY_PROGRESS_EVERY_S = 0.1, 0.5
+"""A report runs cold code, so they are rarer while orders are being submitted."""
 MAX_NAMED = 3
 LATENESS_STEP_NS = 50 * US
 MAX_AHEAD_NS = 120 * US
 AHEAD_STEP_NS = 2 * US
 """Waking up and preparing a release take time, so they start about that long before it is due."""
 RECORDS_PER_BATCH = 200
-"""A kill takes the records that are held, which are at most PROGRESS_EVERY_S old."""
+"""A kill takes the records that are held, which are no older than the last report."""
 
 
 class Assignment(Struct, frozen=True):
@@ -75,7 +75,6 @@ class LoadProgress(Struct):
     tally: dict[str, int] = {}
     release_late: dict[int, int] = {}
     """How many releases were how many steps of LATENESS_STEP_NS late. Only in the last report."""
-    cpu_s: float = 0.0
     stalls: int = 0
     longest_stall_ns: int = 0
 
@@ -122,7 +121,7 @@ async def _serve(
         gc.collect(1)  # A full collection would stop every application here.
         if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
             pipe.send(generator.progress())
-        loop.call_later(PROGRESS_EVERY_S, report)
+        loop.call_later(BUSY_PROGRESS_EVERY_S if generator.due else PROGRESS_EVERY_S, report)
 
     report()
     while True:
@@ -166,7 +165,7 @@ class _Generator:
         self.failures = Setbacks()
         self._recorder = recorder
         self._orders = assignment.orders
-        self._due: list[tuple[int, int, Order]] = []  # the next is last
+        self.due: list[tuple[int, int, Order]] = []  # the next is last
         self._begun = False
         self._releases: list[tuple[int, int, _Application]] = []
         self._release_late: Counter[int] = Counter()
@@ -197,14 +196,14 @@ class _Generator:
 
     def begin(self, command: BeginLoad) -> None:
         due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)
-        self._due = [each for each in due if each[0] >= command.skip_before_ns][::-1]
+        self.due = [each for each in due if each[0] >= command.skip_before_ns][::-1]
         self._begun = True
         for application in self._applications.values():
             application.player.has_predecessor = command.skip_before_ns > command.start_ns
         self._loop.wake_at = now_ns()
 
     def cancel_open(self) -> None:
-        self._due.clear()
+        self.due.clear()
         for application in self._applications.values():
             application.player.cancel_open(after_each=partial(self._flush, application))
             self._flush(application)
@@ -218,10 +217,9 @@ class _Generator:
         return LoadProgress(
             accepting=not self._not_yet_accepting,
             awaited=self._not_yet_accepting[:MAX_NAMED],
-            unsubmitted=len(self._due if self._begun else self._orders),
+            unsubmitted=len(self.due if self._begun else self._orders),
             tally=dict(self.tally),
             release_late=dict(self._release_late) if last else {},
-            cpu_s=time.process_time(),
             stalls=self._freezes.count,
             longest_stall_ns=self._freezes.longest_ns,
         )
@@ -239,7 +237,7 @@ class _Generator:
 
     def _wake(self, now: int) -> None:
         """Outcomes go first, and orders one at a time, so that decaying pairs need not wait."""
-        due, releases, deadlines = self._due, self._releases, self._deadlines
+        due, releases, deadlines = self.due, self._releases, self._deadlines
         while True:
             if now >= deadlines.earliest:
                 deadlines.ring_overdue(now)

@@ -25,6 +25,7 @@ from entlink.lab.bench.load.generator import (
 from entlink.lab.bench.load.succession import Seat
 from entlink.lab.bench.recording import next_part, parts_in
 from entlink.lab.scenario import Order, Scenario
+from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import now_ns
 
@@ -88,6 +89,7 @@ class _Worker:
     seats: list[Seat]
     orders: list[tuple[int, Order]]
     progress: LoadProgress = field(default_factory=LoadProgress)
+    cpu_s: float = 0.0
 
 
 class Pool:
@@ -127,7 +129,8 @@ class Pool:
                     os.sched_setaffinity(worker.process.pid, own)
 
     def cpu_s(self) -> float:
-        return sum(progress.cpu_s for progress in self.poll()) + self._dead_cpu_s
+        self.poll()
+        return sum(worker.cpu_s for worker in self._workers) + self._dead_cpu_s
 
     def poll(self) -> list[LoadProgress]:
         """Each process's latest word."""
@@ -135,6 +138,7 @@ class Pool:
             try:
                 while worker.pipe.poll():
                     worker.progress = worker.pipe.recv()
+                worker.cpu_s = linux.cpu_s(worker.process.pid or 0)
             except (EOFError, OSError):
                 self._workers[index] = self._replace(worker)
         return [worker.progress for worker in self._workers]
@@ -164,7 +168,7 @@ class Pool:
     def _replace(self, dead: _Worker) -> _Worker:
         dead.process.join()
         dead.pipe.close()
-        self._dead_cpu_s += dead.progress.cpu_s
+        self._dead_cpu_s += dead.cpu_s
         if (status := dead.process.exitcode or 0) >= 0:
             raise BenchError(f"a load generator process failed with status {status}")
         worker = self._spawn(dead.seats, dead.orders, parts_in(self._parts))
