@@ -94,7 +94,8 @@ class OrderBook:
         for order in self.verdicts.take():
             order.repeat(now)
             order.send_verdict(now)
-        self.has_backlog = bool(self.requests.by_peer) or self.is_repeating
+        self.lanes.retire_due(self.open, self.unrecorded, now)
+        self.has_backlog = bool(self.requests.by_peer or self.lanes.old) or self.is_repeating
 
     def unsettled(self, active_since: int) -> Iterator[LiveOrder]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""

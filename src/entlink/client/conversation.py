@@ -144,8 +144,6 @@ class Conversation:
                 orders.review(order)
         if orders.has_backlog:
             orders.work_off_backlogs(now)
-        if self.lanes.old:
-            self.lanes.retire_due(orders.open, orders.unrecorded, now)
         if out.needs_sync:
             self._reports.sync_if_due(now)
         if self.closed:
