@@ -140,7 +140,6 @@ class Clients(metaclass=Slotted):
         connection.app, connection.client = hello.app, hello.client
         connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
-        connection.is_patient = hello.patient
         connection.clock.trust(steady=hello.steady)
         if hello.steady and hello.clock == self.config.clock != "":
             connection.clock.share(hello.now, connection.heard_at)

@@ -14,13 +14,10 @@ from entlink.wire.client_messages import (
     MAX_REQUEST_BYTES,
     Accept,
     Ack,
-    Ended,
     Error,
     Event,
-    Incoming,
     Ping,
     Pong,
-    Recorded,
     Request,
     Resume,
     Verdict,
@@ -80,8 +77,6 @@ class ClientConnection(metaclass=Slotted):
         """It counts those that the node's other workers have, and may reserve a place first."""
         self.is_closed_elsewhere: Callable[[], bool] = bool
         """Whether another worker has seen it close, and this one has yet to be told."""
-        self.is_patient = False
-        self._waiting: list[Event] = []
         self.wildcards = 0
         """How many `*` the client's `acceptance` has."""
         self._named: dict[str, list[str]] = {}
@@ -94,11 +89,8 @@ class ClientConnection(metaclass=Slotted):
         self._stamp, self._sent_at = 0, now  # its latest request's time, on its clock and on ours
 
     def send(self, event: Event) -> None:
-        if self.is_patient and type(event) in (Incoming, Ended, Recorded):
-            self._waiting.append(event)
-        elif not self.closed:
-            self._outbox.setdefault(self, []).extend((*self._waiting, event))
-            self._waiting.clear()
+        if not self.closed:
+            self._outbox.setdefault(self, []).append(event)
 
     def await_link(self, peer: str) -> None:
         """This node's network file may be older than that link."""
