@@ -214,8 +214,8 @@ bool channel_transmit(Channel *self, Ns now, PyObject *out) {
     if (self->seal) {
         Burst burst;
         bool has_budget = self->budget && Py_IS_TYPE(self->budget, budget_type);
-        session_transmit(&self->session, now, has_budget ? ((Budget *)self->budget)->pause_ns : 0,
-                         &burst);
+        Budget *budget = has_budget ? (Budget *)self->budget : &(Budget){0};
+        session_transmit(&self->session, now, most(budget->pause_ns, budget->patience_ns), &burst);
         if (!send_burst(self, &burst, out)) return false;
     }
     self->wake_at = least(self->greet_at, self->session.wake_at);

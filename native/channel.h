@@ -12,7 +12,7 @@
 
 typedef struct {
     PyObject_HEAD
-    Ns pause_ns, idle_pause_ns, last_late_ns, last_at, crowded_since;
+    Ns patience_ns, pause_ns, idle_pause_ns, last_late_ns, last_at, crowded_since;
     int crowded_for; /* so many more timers */
 } Budget;
 

@@ -46,6 +46,7 @@ static PyObject *timer_ran(Budget *self, PyObject *const *args, Py_ssize_t count
 static PyMethodDef budget_methods[] = {METHOD("timer_ran", timer_ran, METH_FASTCALL), {0}};
 
 static PyMemberDef budget_members[] = {
+    {"patience_ns", T_LONGLONG, offsetof(Budget, patience_ns), 0, NULL},
     {"pause_ns", T_LONGLONG, offsetof(Budget, pause_ns), READONLY, NULL},
     {"crowded_for", T_INT, offsetof(Budget, crowded_for), READONLY, NULL},
     {"idle_pause_ns", T_LONGLONG, offsetof(Budget, idle_pause_ns), READONLY, NULL},

@@ -135,6 +135,9 @@ class RepeatBudget:
     still. So the later a process's own timers run, the less often its channels repeat.
     """
 
+    patience_ns: int
+    """The pause is at least this. An answer may come so much later without having been lost."""
+
     @property
     def pause_ns(self) -> int:
         """The least time between the repeats of each channel that has this as its `budget`."""

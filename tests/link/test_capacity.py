@@ -1,11 +1,12 @@
 """A capacity finds the rate that fills its cores, whatever an order costs."""
 
 from collections import Counter
+from heapq import heapreplace
 from random import Random
 
 import pytest
 
-from entlink.link.capacity import CROWDED_MACHINE, PROCESS, Capacity, Excess
+from entlink.link.capacity import MACHINE, PROCESS, Capacity
 from entlink.model.machine import SHARED_CELLS
 from entlink.model.time import MS, SECOND, US
 
@@ -13,7 +14,7 @@ CORES = 8
 
 
 def machine():
-    return Capacity(CROWDED_MACHINE, CORES, [0.0] * SHARED_CELLS)
+    return Capacity(MACHINE, CORES, [0.0] * SHARED_CELLS)
 
 
 def timers_wait(capacity, wait_ns):
@@ -27,10 +28,11 @@ def flood(capacity, cost_ns, per_ms, for_ms, lateness=timers_wait, cores=1):
         now, backlog_ns = SECOND + ms * MS, backlog_ns + work.pop(ms, 0)
         done_ns = min(backlog_ns, int(cores * MS))
         backlog_ns -= done_ns
+        capacity.watch(now)
         capacity.spend(done_ns, now)
         lateness(capacity, int(backlog_ns / cores))
         for _ in range(int(per_ms + random.random())):
-            capacity.ask(SECOND, 1, now)
+            capacity.ask(1, now)
             if capacity.wait_ns(0, now) <= 0:
                 capacity.book(1, now)
                 capacity.begin()
@@ -50,10 +52,9 @@ def test_a_flooded_process_is_kept_nearly_full(cost_us, load):
 
 @pytest.mark.parametrize("cost_us", [500, 1500, 4000])
 @pytest.mark.parametrize("usable", [0.35, 0.7])
-@pytest.mark.parametrize("sign", [Capacity.timer_ran, Capacity.handed_over])
-def test_a_machine_learns_how_much_of_it_the_nodes_can_have(cost_us, usable, sign):
+def test_a_machine_learns_how_much_of_it_the_nodes_can_have(cost_us, usable):
     def lateness(capacity, wait_ns):
-        sign(capacity, 100 * US + wait_ns, 1 / 30)
+        capacity.timer_ran(100 * US + wait_ns, 1 / 30)
 
     most = usable * CORES * SECOND / (cost_us * US)
     begun = flood(machine(), cost_us * US, 3 * most / 1000, 5000, lateness, usable * CORES)
@@ -68,42 +69,46 @@ def test_lateness_that_the_nodes_do_not_cause_holds_no_order_up():
 
 
 def test_a_large_machine_whose_cores_are_slow_admits_no_more_than_they_can_do():
-    capacity = Capacity(CROWDED_MACHINE, 32, [0.0] * SHARED_CELLS)
+    capacity = Capacity(MACHINE, 32, [0.0] * SHARED_CELLS)
     ends = flood(capacity, 16 * MS, 8, 4000, cores=16)
     assert 400 < sum(ends[2:]) / 2 < 1000
-
-
-def test_one_stall_is_soon_forgotten_although_timers_are_few():
-    capacity = machine()
-    for ms in range(0, 400, 2):
-        capacity.timer_ran(30 * MS * (ms < 50), capacity.weight_of_timer(SECOND + ms * MS))
-    assert capacity.late_ns < CROWDED_MACHINE.late_ns / 4
 
 
 def test_a_process_that_was_paused_within_a_call_does_not_end_the_gap():
     capacity, now = machine(), 1500 * MS
     flood(capacity, 5 * MS, 20, 500, cores=CORES)
-    gap_ns = capacity.spend(0, now)
+    gap_ns = capacity.pace(now)[0]
     capacity.spend(MS, now - 400 * MS)
-    capacity.ask(SECOND, 1, now - 400 * MS)
-    assert capacity.spend(0, now) > gap_ns / 2 > SECOND
+    capacity.ask(1, now - 400 * MS)
+    assert capacity.pace(now)[0] > gap_ns / 2 > SECOND
 
 
 def test_a_gap_is_gone_soon_after_the_other_work_that_caused_it():
     capacity, gaps = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS), [0]
     for ms in range(1600):
-        now = SECOND + ms * MS
-        gaps.append(capacity.spend(MS if ms < 1000 else MS // 10, now))
-        if ms % (2 if ms < 1000 else 25) == 0 and capacity.ask(SECOND, 1, now) <= 0:
-            capacity.book(1, now)
-            capacity.begin()
-    assert gaps[1000] > SECOND // 2 and gaps[-1] < 20 * MS
+        capacity.watch(now := SECOND + ms * MS)
+        capacity.spend(MS if ms < 1000 else MS // 10, now)
+        gaps.append(capacity.pace(now)[0])
+        if ms < 1000 or ms % 25 == 0:
+            capacity.ask(1, now)
+            if capacity.wait_ns(0, now) <= 0:
+                capacity.book(1, now)
+                capacity.begin()
+    assert gaps[1000] > SECOND // 2 and gaps[-1] == 0
 
 
-def test_a_long_path_is_not_late_but_a_wait_on_it_is():
-    path = Excess()
-    assert [path.of(delay_ms * MS) for delay_ms in (12, 12, 15)] == [0, 0, 3 * MS]
-    assert [path.of(30 * MS) for _ in range(100)][-1] < 100 * US
+@pytest.mark.parametrize("flows", [3, 300, 3000])
+@pytest.mark.parametrize("gaps", [0.1, 1, 2, 20])
+def test_flows_that_keep_to_their_turns_come_back_at_the_pace_of_the_cores(flows, gaps):
+    """Nothing is spent, so an order has the guessed cost of 2.5 ms."""
+    capacity, random, came = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS), Random(1), Counter()
+    due = sorted(SECOND + random.randrange(SECOND // 2) for _ in range(flows))
+    while (now := due[0]) < 21 * SECOND:
+        capacity.watch(now)
+        capacity.ask(gaps, now)
+        heapreplace(due, now + int(gaps * capacity.pace(now)[0]) + random.randrange(2 * MS))
+        came[now // SECOND] += 1
+    assert all(340 < came[second] < 420 for second in range(4, 21))
 
 
 @pytest.mark.parametrize("is_excused", [False, True])
@@ -111,6 +116,7 @@ def test_the_work_of_a_restart_is_not_taken_for_the_cost_of_orders(is_excused):
     capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
     capacity.excuse(SECOND * is_excused)
     for now in range(700 * MS, SECOND, MS):
+        capacity.watch(now)
         capacity.spend(MS, now)
         capacity.timer_ran(5 * MS, 1 / 30)
     assert (capacity.wait_ns(20, SECOND) < 50 * MS) == is_excused
@@ -132,9 +138,9 @@ def test_a_process_whose_host_withholds_time_keeps_its_orders_in_proportion(give
 @pytest.mark.parametrize("idle_ms", [300, 900])
 def test_the_idle_time_before_a_flood_does_not_make_its_orders_seem_cheap(idle_ms):
     capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
-    capacity.spend(0, SECOND - idle_ms * MS)
-    for _ in range(12):  # A calm process reviews itself only once it has done some work.
-        capacity.ask(SECOND, 1, SECOND - MS)
+    capacity.watch(SECOND - idle_ms * MS)
+    for _ in range(12):
+        capacity.ask(1, SECOND - MS)
         capacity.begin()
     capacity.spend(24 * MS, SECOND)
     hundred_orders_ns = capacity.wait_ns(100, SECOND) - capacity.wait_ns(0, SECOND)

@@ -20,7 +20,7 @@ def let_through(times, *kinds):
     """Returns the terms of one flow's orders that pass. Each is of a random one of the `kinds`."""
     ration, random, passed = Ration(Load(), None), Random(1), []
     for number, now in enumerate(times):
-        ration.peer_says(Strain(GAP_NS), now)
+        ration.peer_says(Strain(GAP_NS, MS), now)
         ticket = Ticket(f"a/app/{number}", "app", random.choice(kinds), (), 1)
         if not ration.objection(ticket, now):
             passed.append(ticket.terms)

@@ -1,5 +1,6 @@
 """Nodes, stations and applications that share too few CPUs."""
 
+from functools import cache
 from random import Random
 
 import pytest
@@ -52,12 +53,15 @@ def test_a_full_machine_refuses_more_and_keeps_what_it_admits():
 
 def test_a_sudden_flood_fails_hardly_any_of_the_first_orders():
     links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(60)]
-    cluster = Cluster(links)
-    cluster.confine(2, turn_ns=200 * US)
-    admitted = [order for order in offer(cluster, 60, for_s=0.7, links=links) if order.chance]
-    assert len(admitted) > 50
+    admitted = []
+    for life in range(12):
+        cluster = Cluster(links, seed=life)
+        cluster.confine(2, turn_ns=200 * US)
+        admitted += [order for order in offer(cluster, 60, for_s=0.7, links=links) if order.chance]
+        if not life:
+            audited(cluster, unverified=["owed_orders_refused_for_cpu"])
+    assert len(admitted) > 12 * 50
     assert share_fulfilled(admitted) >= 0.98
-    audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
 def test_it_refuses_the_heaviest_users_first():
@@ -198,12 +202,23 @@ def test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen():
     assert share_fulfilled(orders) > 0.5
 
 
-@pytest.mark.xfail(reason="only timers show a flood", raises=AssertionError, strict=True)
-def test_a_flood_after_light_traffic_fails_no_more_orders_than_stated():
-    links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)]
-    for life in range(4):
+@cache
+def floods_after_light_traffic():
+    links, orders = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)], []
+    for life in range(6):
         cluster = Cluster(links, seed=life)
         cluster.confine(2, turn_ns=200 * US)
         offer(cluster, 3, for_s=3, links=links)
-        failures, stated = failures_and_stated(offer(cluster, 60, for_s=0.7, links=links))
-        assert failures < stated + 3
+        orders += offer(cluster, 60, for_s=0.7, links=links)
+    return *failures_and_stated(orders), sum(bool(order.chance) for order in orders)
+
+
+def test_a_flood_after_light_traffic_fails_few_orders():
+    failures, _, admitted = floods_after_light_traffic()
+    assert failures < 0.04 * admitted
+
+
+@pytest.mark.xfail(reason="its first orders get in as calm", raises=AssertionError, strict=True)
+def test_a_flood_after_light_traffic_fails_no_more_orders_than_stated():
+    failures, stated, _ = floods_after_light_traffic()
+    assert failures < stated + 3

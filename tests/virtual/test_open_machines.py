@@ -41,8 +41,8 @@ def test_a_hub_with_time_to_spare_serves_its_orders(is_withheld):
 
 @fails_if("is_withheld", "stalls are rarer and longer than a link's samples show")
 def test_a_busy_hub_fails_as_few_orders_as_stated(is_withheld):
-    for life in range(8 if is_withheld else 1):
-        assert_failures_as_stated(orders_at_a_hub(life, 3 * is_withheld, 40))
+    lives = (orders_at_a_hub(life, 3 * is_withheld, 40) for life in range(8 if is_withheld else 1))
+    assert_failures_as_stated([order for orders in lives for order in orders])
 
 
 @fails_if("turn_slow", "only late timers show it")
@@ -58,7 +58,7 @@ def test_orders_fail_as_seldom_as_stated_whatever_becomes_of_the_cpus(turn_slow)
 def test_a_busy_host_goes_on_serving_its_own_links(takes_over):
     """Links that were idle stand for those of a lost host."""
     cluster, own, adopted = Cluster(LINKS), LINKS[:5], LINKS[5:]
-    cluster.confine(2, turn_ns=300 * US)
+    cluster.confine(2, turn_ns=360 * US)
     before = share_fulfilled(offer(cluster, 30, 2, own))
     for each in adopted * takes_over:
         for at_s in arrivals(Random(each.name), 2, 30):

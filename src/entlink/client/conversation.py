@@ -138,8 +138,8 @@ class Conversation:
             elif kind not in LiveOrder.news or (kind is wire.Status and message.ref is not None):
                 self._receive(message, now)
             elif order := orders.known.get(message.order) or self._recall(message, now):
-                if kind is wire.Refused and message.stands_ms:
-                    self._holdback.note(order.peer, message, now)
+                if (kind is wire.Acknowledged or kind is wire.Refused) and message.stands_ms:
+                    self._holdback.note(order.peer, message.stands_ms, now)
                 order.receive(message, now)
                 orders.review(order)
         if orders.has_backlog:
@@ -218,6 +218,7 @@ class Conversation:
         match message:
             case wire.Ping():
                 self._out.send(wire.Pong(now=now))
+                self._holdback.lift(message.lifts)
                 if message.old_token and (token := self.rotated_token()):
                     self._out.send(wire.ShowToken(token, now=now))
             case wire.Welcome():

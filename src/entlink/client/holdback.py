@@ -1,4 +1,4 @@
-"""Refusals for `cpu` that still stand, so that a flood of orders costs a busy node nothing."""
+"""Keeps orders to the turns that a full node names, so that a flood costs the node nothing."""
 
 from dataclasses import dataclass
 
@@ -7,7 +7,7 @@ from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 
-_LONGEST_MS = 2000
+_LONGEST_MS = 16_000
 
 
 @dataclass(slots=True)
@@ -17,11 +17,15 @@ class _Standing:
 
 
 class Holdback(dict[str, _Standing]):
-    """The keys are the peers whose orders the node has refused so."""
+    """The keys are the peers for which the node has named a turn."""
 
-    def note(self, peer: str, refused: wire.Refused, now: int) -> None:
+    def note(self, peer: str, stands_ms: float, now: int) -> None:
         withheld = self[peer].withheld if peer in self else 0
-        self[peer] = _Standing(now + int(min(refused.stands_ms, _LONGEST_MS) * MS), withheld)
+        self[peer] = _Standing(now + int(min(stands_ms, _LONGEST_MS) * MS), withheld)
+
+    def lift(self, peer: str) -> None:
+        if peer in self:
+            self[peer].until = 0
 
     def objection(self, request: wire.Order, may_repeat: bool) -> Quote | None:
         """Refuse the request, or else have it tell the node how many were refused before it.

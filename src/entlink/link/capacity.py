@@ -1,23 +1,26 @@
 """How many orders a node's process, or a whole machine, has the time for.
 
 An order's work comes long after its admission, so waiting for lateness would admit far too many.
-Each order therefore books its time in advance, and the next one waits for its turn. The time that
-an order books, its *cost*, follows the CPU that orders really take and the waits that they cause.
-docs/protocol.md has the whole rule, and journal/booking-time.md has the reasons for the numbers.
+Each order therefore books its *cost* in advance, and the next one waits until that time is over.
+Each also takes a place in a *calendar*, which says when its flow may order again.
+docs/protocol.md has the whole rule, and journal/one-pace.md has the reasons for the numbers.
 """
 
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
+from entlink.model.delays import coarse
 from entlink.model.machine import SHARED_CELLS
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import MS, SECOND, US
 
 
 class Aims(NamedTuple):
     late_ns: float
-    """The cores are full once timers, or the steps of hand-overs, run so late on average."""
+    """The cores are full once timers run so late on average."""
     least_share: float
     """Nodes that use less of the cores are not the cause of any lateness."""
+    harmless_share: float
+    """So much more causes little lateness, unless CPU time is withheld."""
     first_share: float
     """They may use so much of the cores, until lateness shows what is right."""
     burst_ns: float
@@ -26,228 +29,198 @@ class Aims(NamedTuple):
     """An order's cost on one core, before any load has shown it. Too high is the safe side."""
     ends: int
     """So many of an order's ends count here, and each has the cost."""
-    harmless_share: float = 0
-    """So much more than the least share causes little lateness, unless CPU time is withheld."""
-    most_share: float = 0.9
 
 
-PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4, 0.95)
-CROWDED_MACHINE = Aims(600 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
-MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
+PROCESS = Aims(1500 * US, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1)
+MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2)
 
-_LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO, _TIMED_AT = range(9)
-_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(9, SHARED_CELLS)
-_REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
-_REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
-_FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
-_LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
-_STALE_NS, _TIMING_NS, _FEWEST_TIMERS = 500 * MS, 100 * MS, 32
-_GENTLY, _SWAMPED, _MOST_ERROR = 0.15, 1.5, 8
-_BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
+_NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
+_ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
+_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP = range(16, SHARED_CELLS)
+_REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
+_WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
+_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
+_MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
-_FEW_CORES = 8
-"""A larger machine that runs very late may go down to the orders of so many cores."""
-_USUAL_LOAD, _DRAINING_LOAD = 0.9, 0.75
-"""The gap holds the bookings to this part of the time, and to less while any order has to wait."""
-_EXCESS_NS, _EXCESS_ORDERS = 100 * MS, 20
-_UNIT_GAP_NS, WIDEST_GAP_NS, _SURELY = 250 * MS, 16 * SECOND, 2
-
-
-class Excess:
-    """Tells a path's waits from its length, which is about its least delay of late."""
-
-    __slots__ = ("_least_ns",)
-
-    def __init__(self) -> None:
-        self._least_ns = NEVER
-
-    def of(self, delay_ns: int) -> int:
-        if (excess_ns := delay_ns - self._least_ns) <= 0:
-            self._least_ns = delay_ns
-            return 0
-        self._least_ns += excess_ns >> 4
-        return excess_ns
+_FULL_LOAD, _LEAST_LOAD = 0.95, 0.6
+"""The calendar gives out the first part of the time. Below the second, an overload is over."""
+_REFUSALS_PER_ORDER = 20
+"""Even a refusal takes time, so few orders get in until a flood's flows know their turns."""
+_BURST_ORDERS, _EXCESS_ORDERS, _LULL_ORDERS = 5, 10, 14
+_EXCESS_NS, _LULL_NS = 50 * MS, 150 * MS
+"""Chance alone seldom makes such an excess or such a lull, in time or in orders."""
+_GRACE_NS, _LARGEST_BURST_NS = 100 * MS, 500 * MS
+"""A new excess may be one burst. Until it is so old or so large, it only waits in line."""
+WIDEST_GAP_NS = 16 * SECOND
 
 
 class Capacity:
-    __slots__ = ("_aims", "_cells", "_cores", "_most_cost_ns", "_most_late_ns")
+    __slots__ = ("_aims", "_cores", "_guess_ns", "_most_cost_ns", "cells")
 
     def __init__(self, aims: Aims, cores: float, cells: MutableSequence[float]) -> None:
         """The `cells` hold all of the state, so that a machine's nodes can share it."""
         self._aims = aims
         self._cores = cores
-        self._cells = cells
-        self._most_cost_ns = _MOST_COST_NS / aims.ends / cores
-        self._most_late_ns = _MOST_ERROR * aims.late_ns
+        self.cells = cells
+        self._guess_ns = aims.first_guess_ns / cores
+        self._most_cost_ns = _MOST_COST_NS / aims.ends / min(cores, _FEW_CORES)
+        if not cells[_COST]:
+            cells[_PRICE] = cells[_COST] = self._guess_ns
 
     @property
     def name(self) -> int:
-        """All who share the capacity know it by the time of its first use."""
-        return int(self._cells[_NAME])
+        """All who share the capacity know it by the time at which it was first watched."""
+        return int(self.cells[_NAME])
 
-    @property
-    def share(self) -> float:
-        """How much of the cores has been used lately."""
-        return self._cells[_SHARE]
+    def book(self, ends: int, now: int) -> None:
+        """Book the time that an order takes at so many of its ends. A calm node does only this."""
+        cells = self.cells
+        if (ahead_ns := cells[_BOOKED_TO] - now) < 0:
+            ahead_ns = 0
+        elif ahead_ns > self._aims.burst_ns / 2 and 1.5 * ahead_ns > self._burst_ns():
+            self.watch(now)
+        cells[_BOOKED_TO] = now + ahead_ns + ends * cells[_PRICE]
 
-    @property
-    def late_ns(self) -> float:
-        return max(self._cells[_LATE], self._cells[_HANDED])
+    def watch(self, now: int) -> None:
+        """Keep accounts until `WATCHED_TO`. The methods below need be called only until then.
 
-    def timer_ran(self, late_ns: int, weight: float) -> None:
-        self._cells[_LATE] += (min(late_ns, self._most_late_ns) - self._cells[_LATE]) * weight
-
-    def weight_of_timer(self, now: int) -> float:
-        """Few timers count for more, or one stall would hold orders back long after it."""
-        pause_ns, self._cells[_TIMED_AT] = now - self._cells[_TIMED_AT], now
-        return min(max(pause_ns, 0) / _TIMING_NS, 1 / _FEWEST_TIMERS)
-
-    def handed_over(self, late_ns: int, weight: float) -> None:
-        self._cells[_HANDED] += (min(late_ns, self._most_late_ns) - self._cells[_HANDED]) * weight
+        What earlier accounts showed fades with the time since.
+        """
+        cells = self.cells
+        if (calm_ns := now - cells[WATCHED_TO]) >= 0:
+            faded = calm_ns / (calm_ns + _FORGETTING_NS) if cells[_NAME] else 1
+            cells[_PRICE] = cells[_COST] = cells[_COST] + (self._guess_ns - cells[_COST]) * faded
+            cells[_ALLOWED] += (self._aims.first_share - cells[_ALLOWED]) * faded
+            cells[_CPU] = cells[_ORDERS] = cells[_SHARE] = cells[_RATE] = cells[_TIMERS] = 0
+            cells[_LATE] = 0
+            cells[_NAME], cells[_REVIEWED_AT], cells[_GAPS] = cells[_NAME] or now, now, 1
+            cells[_CALENDAR_TO], cells[_LATELY] = cells[_BOOKED_TO], self._aims.late_ns
+            cells[_DELAY] = coarse(_DELAY_PER_LATENESS * self._aims.late_ns)
+        cells[WATCHED_TO] = now + _WATCH_NS
 
     def excuse(self, until: int) -> None:
         """Until then, work that will not recur fills the cores, and shows nothing about orders.
 
-        They keep their cost and still wait for their turns, but their backlog makes no gap.
+        They keep their cost and still wait for their time, but their backlog makes no gap.
         """
-        self._cells[_EXCUSED_TO] = until
+        self.cells[_EXCUSED_TO] = until
 
-    def spend(self, cpu_ns: int, now: int) -> int:
-        """Count CPU time that has been used. Returns the gap."""
-        cells = self._cells
-        cells[_CPU] += cpu_ns
-        if not cells[_COST]:
-            cells[_PRICE] = cells[_COST] = self._aims.first_guess_ns / self._cores
-            cells[_NAME] = cells[_REVIEWED_AT] = now
-            cells[_ALLOWED], cells[_BURST] = self._aims.first_share, self._burst_ns()
-        elif (span_ns := now - cells[_REVIEWED_AT]) >= _REVIEW_EVERY_NS and (
-            cells[_CPU] + cells[_ORDERS] * MS >= _REVIEW_CPU_NS or span_ns >= _IDLE_REVIEW_EVERY_NS
-        ):
-            self._review(span_ns, now)
-        return self.gap_ns(now)
-
-    def gap_ns(self, now: int) -> int:
-        """The time that each flow must leave between its orders, for all of them to fit."""
-        if (excess_ns := self._cells[_ASKED_TO] - now) <= _EXCESS_NS / 2:
-            return 0
-        return int(_UNIT_GAP_NS * max(excess_ns / self._unit_ns() - 0.5, 0) ** 3)
-
-    def ask(self, pause_ns: int, weight: float, now: int) -> int:
-        """Count an order's time, whether or not it will get any. Returns its wait for a turn.
-
-        The excess sets the gap. The order's flow has paused for `pause_ns`, and those pauses add up
-        to the flows' weights. A gap in which every flow can be served is wide enough, so the excess
-        grows no further.
-        """
-        cells = self._cells
-        cells[_FLOWS] += weight if pause_ns > _FORGETTING_NS else weight * pause_ns / _FORGETTING_NS
-        wait_ns = self.wait_ns(0, now)
-        asked_ns = cells[_PRICE] / (_DRAINING_LOAD if wait_ns > 0 else _USUAL_LOAD)
-        now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
-        if (excess_ns := max(cells[_ASKED_TO] - now, 0) + asked_ns) > _EXCESS_NS / 2:
-            widest = min(_SURELY * cells[_FLOWS] * asked_ns, WIDEST_GAP_NS) / _UNIT_GAP_NS
-            excess_ns = min(excess_ns, (0.5 + widest ** (1 / 3)) * self._unit_ns())
-        cells[_ASKED_TO] = now + excess_ns
-        return wait_ns
-
-    def book(self, ends: int, now: int) -> None:
-        """Book the time that an order takes at so many of its ends."""
-        cells = self._cells
-        cells[_BOOKED_TO] = max(cells[_BOOKED_TO], now) + ends * cells[_PRICE]
-
-    def is_calm(self, now: int) -> bool:
-        return self._cells[_SHARE] < self._aims.least_share / 2 and not self._is_wanted(now)
+    def timer_ran(self, late_ns: int, weight: float) -> None:
+        """The first timers count for more, as a flood must be noticed at once."""
+        cells = self.cells
+        cells[_TIMERS] += 1
+        change_ns = min(late_ns, _MOST_ERROR * self._aims.late_ns) - cells[_LATE]
+        cells[_LATE] += change_ns * max(weight, 1 / (cells[_TIMERS] + 3))
 
     def begin(self) -> None:
-        self._cells[_ORDERS] += 1
+        self.cells[_ORDERS] += 1
+
+    def spend(self, cpu_ns: int, now: int) -> None:
+        self.cells[_CPU] += cpu_ns
+        if (span_ns := now - self.cells[_REVIEWED_AT]) >= _REVIEW_EVERY_NS:
+            self._review(span_ns, now)
 
     def wait_ns(self, orders_ahead: int, now: int) -> int:
-        """How long an order would wait for its turn. It is below 0 if there is time to spare."""
-        cells = self._cells
-        return int(max(cells[_BOOKED_TO] - now, 0) + orders_ahead * cells[_COST] - cells[_BURST])
+        """How long an order would wait for its time. It is below 0 if there is time to spare."""
+        cells = self.cells
+        return int(max(cells[_BOOKED_TO] - now, 0) + orders_ahead * cells[_COST] - self._burst_ns())
+
+    def ask(self, gaps: float, now: int) -> None:
+        """Take the calendar's next place, for an order whose flow must then wait so many `gaps`.
+
+        A flow has one place at a time. So flows come back at the very pace that the cores can keep.
+        """
+        cells, cost_ns = self.cells, self.cells[_COST]
+        now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
+        cells[_GAPS] += (gaps - cells[_GAPS]) / 16
+        excess_ns = self._excess_ns(now) + cost_ns / _FULL_LOAD
+        lull_ends = now + max(_LULL_NS, _LULL_ORDERS * cost_ns)
+        if now < cells[_FULL_TO]:
+            cells[_FULL_TO] = min(cells[_FULL_TO] + cost_ns / _LEAST_LOAD, lull_ends)
+            self.watch(now)
+        elif cells[_FULL_TO]:  # The places that are still taken will not be used.
+            cells[_FULL_TO] = cells[_HAS_GAP] = cells[_CALENDAR_TO] = 0
+            return
+        elif excess_ns > 0:
+            cells[_FULL_SINCE], cells[_FULL_TO] = now, lull_ends
+        if is_new := now < cells[_FULL_SINCE] + _GRACE_NS:
+            cells[_BOOKED_TO] += cost_ns / _REFUSALS_PER_ORDER
+        is_flood = not is_new or excess_ns > _LARGEST_BURST_NS
+        if excess_ns > 0 and is_flood and not cells[_HAS_GAP]:  # No flow knows its place so far.
+            cells[_HAS_GAP], excess_ns = now > cells[_EXCUSED_TO], 0
+        cells[_CALENDAR_TO] = now + self._free_ns() + min(excess_ns, WIDEST_GAP_NS)
+
+    def pace(self, now: int) -> tuple[int, int, int]:
+        """While it is full: the gap, the one delay, and how long at least it will stay full."""
+        cells = self.cells
+        if now >= cells[_FULL_TO]:
+            return 0, 0, 0
+        gap_ns = max(self._excess_ns(now) / cells[_GAPS], 1) * cells[_HAS_GAP]
+        return int(gap_ns), int(cells[_DELAY]), int(cells[_FULL_TO])
 
     def _burst_ns(self) -> float:
-        return max(self._aims.burst_ns, _BURST_ORDERS * self._aims.ends * self._cells[_COST])
+        return max(self._aims.burst_ns, _BURST_ORDERS * self._aims.ends * self.cells[_COST])
 
-    def _unit_ns(self) -> float:
-        """The unit of the excess spans enough orders that chance alone hardly makes a gap."""
-        return max(_EXCESS_NS, _EXCESS_ORDERS * self._cells[_COST])
+    def _free_ns(self) -> float:
+        return max(_EXCESS_NS, _EXCESS_ORDERS * self._aims.ends * self.cells[_COST])
+
+    def _excess_ns(self, now: int) -> float:
+        return max(self.cells[_CALENDAR_TO] - now, 0) - self._free_ns()
 
     def _review(self, span_ns: float, now: int) -> None:
-        cells, aims = self._cells, self._aims
+        cells, aims = self.cells, self._aims
         share, rate = min(cells[_CPU] / span_ns / self._cores, 1), cells[_ORDERS] / span_ns
         cells[_REVIEWED_AT], cells[_CPU], cells[_ORDERS] = now, 0, 0
         if now - span_ns < cells[_EXCUSED_TO]:
-            cells[_LATE] = cells[_HANDED] = 0
-            cells[_ASKED_TO] = min(cells[_ASKED_TO], cells[_BOOKED_TO])
+            cells[_LATE] = 0
             return
         weight = span_ns / (span_ns + _WINDOW_NS)
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight
-        cells[_HANDED] *= _STALE_NS / (span_ns + _STALE_NS)
-        cells[_FLOWS] *= _FORGETTING_NS / (span_ns + _FORGETTING_NS)
-        error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
-        self._follow_cost(error, span_ns, now)
+        error = max(cells[_LATE] / aims.late_ns, 1 / _MOST_ERROR)
+        # Withheld CPU time makes even an idle process late, but only a full one gets ever later.
+        least = aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)
+        if cells[_SHARE] > least / 2:
+            self.watch(now)
+        self._follow_cost(self._allowed(error, least, span_ns, now), span_ns, now)
         # The cost follows gently, so very late work raises what an order books at once.
-        is_to_blame = max(cells[_SHARE], share) > self._least(error)
-        surge = max(error / _SWAMPED, 1) ** 2 if is_to_blame else 1
-        most_ns = self._most_cost_ns * max(self._cores / _FEW_CORES, 1)
-        cells[_PRICE], cells[_BURST] = min(cells[_COST] * surge, most_ns), self._burst_ns()
+        surge = max(error / _SWAMPED, 1) ** 2 if max(cells[_SHARE], share) > least else 1
+        cells[_PRICE] = min(cells[_COST] * surge, self._most_cost_ns)
+        change_ns = max(cells[_LATE], aims.late_ns / 2) - cells[_LATELY]
+        cells[_LATELY] += change_ns * (weight if change_ns > 0 else weight / 4)
+        delay_ns = _DELAY_PER_LATENESS * cells[_LATELY]
+        if not cells[_DELAY] / 2 < delay_ns < cells[_DELAY] * 1.5:  # A change needs new plans.
+            cells[_DELAY] = coarse(delay_ns)
 
-    def _is_wanted(self, now: int) -> bool:
-        """Whether orders ask for about all of the time."""
-        return self._cells[_ASKED_TO] > now + self._aims.burst_ns / 2
-
-    def _least(self, error: float) -> float:
-        """The share that is left however long work runs `error` times too late.
-
-        A host that withholds CPU time makes even an idle process late, so fewer orders need not
-        help. But a process that is full gets ever later, and so gives up the rest.
-        """
-        aims = self._aims
-        return aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)
-
-    def _allowed(self, error: float, span_ns: float, now: int) -> float:
+    def _allowed(self, error: float, least: float, span_ns: float, now: int) -> float:
         """The share of the cores that the nodes may use, if work runs `error` times too late.
 
-        It moves slowly, as lateness is noisy.
+        It moves slowly, as lateness is noisy, and only while the nodes are near it.
         """
-        cells, least = self._cells, self._least(error)
-        allowed = cells[_ALLOWED]
-        if error > 1 and cells[_SHARE] > least and cells[_RATE] * cells[_COST] > 0.1:
-            allowed = min(allowed, max(1.25 * cells[_SHARE], 0.97 * allowed))
+        cells = self.cells
+        allowed, near = cells[_ALLOWED], 1.2 * cells[_SHARE]
+        if cells[_SHARE] > least if error > 1 else now < cells[_FULL_TO] and near > allowed:
+            if now >= cells[_FULL_TO]:
+                allowed = min(allowed, max(near, 0.97 * allowed))
             allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)
-        elif self._is_wanted(now) and 1.25 * cells[_SHARE] > allowed:
-            allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)
-        elif allowed < self._aims.first_share:
-            allowed += (self._aims.first_share - allowed) * span_ns / (span_ns + _FORGETTING_NS)
-        cells[_ALLOWED] = allowed = min(max(allowed, least), self._aims.most_share)
-        return min(max(allowed / error**_GENTLY, least), self._aims.most_share)
+        cells[_ALLOWED] = allowed = min(max(allowed, least), _FULL_LOAD)
+        return min(max(allowed / error**_GENTLY, least), _FULL_LOAD)
 
-    def _follow_cost(self, error: float, span_ns: float, now: int) -> None:
+    def _follow_cost(self, allowed: float, span_ns: float, now: int) -> None:
         """Move towards the cost at which orders would use just the allowed share.
 
         That is measured for each order, so it does not depend on how many are let in. A cost that
         followed the share alone would swing, together with the gap.
         """
-        cells, cost_ns, within_ns = self._cells, self._cells[_COST], _FOLLOWING_NS
-        fill = cells[_SHARE] / self._allowed(error, span_ns, now)
-        is_booked_up = cells[_BOOKED_TO] - now > cells[_BURST] / 2
-        due_ns = (1 if is_booked_up else _USUAL_LOAD) * fill / max(cells[_RATE], 1 / _FORGETTING_NS)
-        if fill <= 1 and self._is_wanted(now):
-            due_ns = min(due_ns, cost_ns, cost_ns * fill / _SLACK_FILL)
-            span_ns = min(span_ns, _WINDOW_NS / 2)  # Any more passed before the orders came.
-        elif fill <= 1:
-            # With time to spare, much of the CPU may be no order's, so the measure is only a bound.
-            due_ns = min(due_ns, self._aims.first_guess_ns / self._cores)
-            within_ns = _FOLLOWING_NS if due_ns < cost_ns else _FORGETTING_NS
-        least_ns = max(cost_ns * _WINDOW_NS / (2 * _WINDOW_NS + span_ns), US)
-        due_ns = min(max(due_ns, least_ns), self._most_cost_ns)
-        change = (due_ns / cost_ns) ** (span_ns / (span_ns + within_ns))
-        unit_ns, cells[_COST] = self._unit_ns(), cost_ns * change
-        kept = min(self._unit_ns() / unit_ns, 1)
-        if fill < _SLACK_FILL and not is_booked_up:  # Whatever widened the gap is over.
-            kept *= _SLACK_NS / (span_ns * (1 - fill / _SLACK_FILL) + _SLACK_NS)
-        cells[_ASKED_TO] = now + max(cells[_ASKED_TO] - now, 0) * kept
+        cells, cost_ns = self.cells, self.cells[_COST]
+        is_paced = cells[_BOOKED_TO] - now < self._burst_ns() / 2  # by the calendar alone
+        due_ns = cells[_SHARE] / allowed / max(cells[_RATE], 1 / _FORGETTING_NS)
+        due_ns *= _FULL_LOAD if is_paced else 1
+        if cells[_SHARE] < allowed and now >= cells[_FULL_TO]:
+            due_ns = min(due_ns, self._guess_ns)  # Much of the CPU time may be no order's.
+        # The latest orders' work is yet to come, so the cost falls only gently.
+        due_ns = min(max(due_ns, 0.43 * cost_ns, US), self._most_cost_ns)
+        span_ns = min(span_ns, _WINDOW_NS)
+        cells[_COST] *= (change := (due_ns / cost_ns) ** (span_ns / (span_ns + _FOLLOWING_NS)))
         if change < 1:  # The orders so far have booked too much.
             cells[_BOOKED_TO] = now + max(cells[_BOOKED_TO] - now, 0) * change

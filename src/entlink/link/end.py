@@ -8,7 +8,6 @@ from msgspec import msgpack
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.archive_copy import ArchiveCopy
-from entlink.link.capacity import Excess
 from entlink.link.drain import LinkDrain
 from entlink.link.far_holds import FarHolds
 from entlink.link.hardware.channels import Hardware
@@ -140,7 +139,6 @@ class End(metaclass=Slotted):
         )
         self.herald_delays = Samples(in_spells=True)
         """The times from a binding until this end read its herald, plus the clocks' uncertainty."""
-        self._herald_path = Excess()
         self._unnoted_delays: list[int] = []  # These wait until the turn's pairs have left.
         self.unnoted: Hold | None = None
         """If `receive` leaves a hold here, the node must next call `note_herald`."""
@@ -262,8 +260,7 @@ class End(metaclass=Slotted):
             if self.unnoted:
                 self.note_herald()
         while self._unnoted_delays:
-            self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
-            self.host.load.handed_over(self._herald_path, delay_ns, now)
+            self.herald_delays.add(self._unnoted_delays.pop(0), now)
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)

@@ -140,13 +140,24 @@ class Follower:
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
         waits = keeping, end.host.log.saves.delay
         timing = peer.FollowerTiming(load.syncs.delay, arming_ns, heralds, grace_ns, {}, *waits)
-        if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
+        is_due = news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2)
+        if is_due and not (load.strain.delay_ns and self._is_covered(timing, news)):
             self._timing, self._timed_at = timing, now
             told |= news
             end.peer.send(replace(timing, lags=news), pace)
         if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
             pause_ns = RETIME_EVERY_NS + load.rest_ns(end.peer.budget.idle_pause_ns)
             end.alarms.setdefault((self._retime_device, None), now + pause_ns)
+
+    def _is_covered(self, timing: peer.FollowerTiming, news: dict[str, Lag]) -> bool:
+        """Whether a full machine's one delay stands in for all of this, and for what was told."""
+        old, delay_ns = self._timing, self._end.host.load.strain.delay_ns
+        if not old or timing.grace_ns > 2 * old.grace_ns:
+            return False
+        lags = *news.values(), *(self._lags[app] for app in news if app in self._lags)
+        steps = [step for each in (old, timing) for step in (each.sync, each.heralds)]
+        is_quick = max(steps + [lag.taking for lag in lags]).usual_ns < delay_ns
+        return is_quick and all(lag.overstay.usual_ns < 2 * delay_ns for lag in lags)
 
     def _retime_device(self, _: None, now: int) -> None:
         """Little else is answered on that channel, so nothing would show a slow spell's end."""

@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from entlink.link.load import Load
+from entlink.link.load import BRIEF_WAIT_NS, Load
 from entlink.model.allowance import CREDIT_NS, Allowance
 from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
@@ -88,14 +88,14 @@ class Line(metaclass=Slotted):
         ready_at = min(map(self._ready_at, self.flows)) if self._allowances else 0
         return min(self._expires_at, max(ready_at, self._turn_at))
 
-    def must_wait(self, flow: str, weight: float, now: int) -> bool:
+    def must_wait(self, flow: str, ticket: Ticket, now: int) -> bool:
         """Call for each new order. If it need not join the line, the caller judges it now."""
         is_taken, self.is_taken = self.is_taken, True
         if flow != self._last_flow:
             self._shared_until = now + MEMORY_NS if self._last_flow else 0
             self._last_flow = flow
         is_own = flow.startswith(self._own_flows)
-        wait_ns = self._load.order_came(flow, weight, is_own, now)
+        wait_ns = self._load.order_came(ticket, is_own, now)
         if wait_ns > 0 or is_taken or self.flows or self.unarmed or flow in self._allowances:
             return True
         self._load.book(is_own, now)
@@ -105,7 +105,7 @@ class Line(metaclass=Slotted):
     def let_in(self, ticket: Ticket, now: int) -> bool:
         """Book the time for an order that a peer has admitted, unless there is far too little."""
         load = self._load
-        wait_ns = load.order_came(flow_of(ticket.name), ticket.weight, False, now)
+        wait_ns = load.order_came(ticket, False, now)
         if wait_ns > _JAMMED_NS and load.wait_ns(False, -_JAMMED_ORDERS, now) > 0:
             return False
         load.book(False, now)
@@ -133,6 +133,8 @@ class Line(metaclass=Slotted):
         ahead, load = (own + len(self.flows)) // 2, self._load
         is_own = flow.startswith(self._own_flows)
         turn_at = max(now + load.wait_ns(is_own, ahead, now), self._turn_at)
+        if is_new and request.stands_for > 1 and turn_at > now + BRIEF_WAIT_NS:
+            until = until if is_own else now
         if own >= MAX_IN_LINE or (is_new and turn_at > max(until, now)):
             judge(request, True, now)
         else:

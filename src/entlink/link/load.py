@@ -7,73 +7,83 @@ docs/protocol.md has the whole rule.
 from collections import deque
 from collections.abc import Callable
 
-from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
+from entlink._native import RepeatBudget
+from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, Capacity
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.peer_messages import Strain
+from entlink.wire.records import Ticket
 
 CALM = Strain()
+BRIEF_WAIT_NS = 5 * MS
+"""A flow with more orders than turns is not kept waiting for longer. Its next order will do."""
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
-_PUNCTUAL_NS, _REVIEW_EVERY_NS, _CALM_REVIEW_EVERY_NS = MS // 3, 10 * MS, 500 * MS
-_CALM_CPU_NS, _BUSY_SHARE, _SLACK_PER_WAIT = 25 * MS, 0.35, 16
+_PUNCTUAL_NS, _LATE_IN_A_ROW, _READ_CPU_EVERY_NS = MS // 3, 3, 10 * MS
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
-_MANY_NODES, _MOST_FLOWS = 128, 16_384
+_MANY_NODES, _PATIENCE_PER_DELAY = 128, 5
+_MOST_EFFORT, _LONE_PAIRS_PER_EFFORT = 2, 8
+"""No order counts for more, so a flow that orders half as often as another fares no worse.
+
+journal/metro-under-overload.md has what each kind of order costs.
+"""
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES, _PROBE_EVERY_NS = 10 * MS, 12, 3, 50 * MS
 _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 """The probes of many idle nodes would by themselves keep their machine late."""
 _REST_PER_NODE_NS, _REST_PER_WAIT = 12 * MS, 4
 """Rests of this length, for each node on a core, leave that core nearly idle."""
-_LOOK_AGAIN_NS, _BUSY_LOOK_NS = 150 * MS, 500 * MS
-_BURST_NS, _BETWEEN_BURSTS_NS = 100 * MS, SECOND
-"""A new excess rests on a guessed cost, and may be one burst. For so long it only waits in line."""
-_SHORT_SPELL_NS = 3 * SECOND
+_LOOK_AGAIN_NS, _SHORT_SPELL_NS = 150 * MS, 3 * SECOND
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
 """After one step or wait so long, others are likely, and a sync may have to outlast them."""
+
+
+def gaps_of(ticket: Ticket) -> float:
+    """How many gaps an order takes. At a weight of one, an order with one hand-over takes one."""
+    terms = ticket.terms
+    more = 0 if terms.together else (terms.pairs - 1) / _LONE_PAIRS_PER_EFFORT
+    return (_MOST_EFFORT if terms.is_resumable else min(1 + more, _MOST_EFFORT)) / ticket.weight
 
 
 class Load(metaclass=Slotted):
     def __init__(self) -> None:
         self.strain = CALM
         self.own_strain = CALM
-        """This leaves out the machine's gap, which the machine's other nodes know."""
-        self.slack_ns = 0
-        """So much later than usual an answer may come, without having been lost."""
-        self.began_at = 0
-        """When the node's gap last rose from 0."""
+        """This leaves out the machine's pace, which the machine's other nodes know."""
+        self.budget = RepeatBudget()
+        self.began_at = NEVER
+        """When the node's gap rose from 0."""
+        self.gaps_ended = 0
         self.calmed_at = -NEVER
         """When a spell of late timers last ended."""
         self.on_calm: list[Callable[[int], None]] = []
         """These are called then, to measure again the delays that it swelled."""
         self.announce: Callable[[], None] = lambda: None
-        """This is called when the node's waits have changed, so that every peer hears of that."""
+        """This is called with news that every link should hear."""
         self.probe_at = NEVER
-        """A node that waits for long sets its own timers, as it may refuse all that sets others."""
+        """A node in trouble sets its own timers, as it may refuse all that sets others."""
         self.syncs = Samples(in_spells=True)
         self.cpu_ns: Callable[[], int] = int
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
-        self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
-        self._machine: Capacity | None = None
-        self._handed_at = self._calm_until = self._probing_since = self._punctual_timers = 0
+        self._own = self._machine = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+        self._capacities = [self._own]
         self._part = 1.0  # the weight of this node's timers among the machine's
-        self._gaps_ns, self._review_at, self._unspent_ns = (0, 0), 0, 0
-        self._spent_ns, self._asked_at = 0, -NEVER
-        self._excess_at = self._burst_ends = -NEVER
-        self._ordered_at: dict[str, int] = {}  # by flow
+        self._nodes_per_core = 1.0
+        self._is_watching = self._was_late = self._is_excused = False
+        self._spent_ns = self._timed_at = self._in_a_row = self._late_since = 0
+        self._read_at = self._asked_at = self._heavy_until = -NEVER
+        self._sample_at = self._full_to = NEVER
         self._probes = deque[int](maxlen=_PROBES)
-        self._lately_ns, self._heavy_until = 0.0, -NEVER
-        self._timed_at, self._is_excused = 0, False
-        self._was_late, self._late_since, self._nodes_per_core = False, 0, 1.0
+        self._lately_ns, self._probing_since = 0.0, 0
+        self._paces = (0, 0), (0, 0)  # gaps and delays, with and without the machine
 
     def share(self, machine: Machine) -> None:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
         if machine.cores < 1:
-            self._nodes_per_core, self._review_at = 1 / machine.cores, 0
-            aims = CROWDED_MACHINE if machine.is_crowded else MACHINE
-            self._machine = Capacity(aims, machine.cores * machine.nodes, machine.cells)
+            self._machine = Capacity(MACHINE, machine.cores * machine.nodes, machine.cells)
+            self._capacities, self._nodes_per_core = [self._own, self._machine], 1 / machine.cores
             self._part = min(4 / min(machine.nodes, _MANY_NODES), 1)
 
     def note_long_step(self, cpu_ns: int, now: int) -> None:
@@ -85,9 +95,8 @@ class Load(metaclass=Slotted):
 
     def note_recovery(self, until: int) -> None:
         """A hub that has restarted keeps itself and all its neighbours busy until then."""
-        self._own.excuse(until)
-        if self._machine:
-            self._machine.excuse(until)
+        for capacity in self._capacities:
+            capacity.excuse(until)
 
     def rest_ns(self, wanted_ns: int) -> int:
         """A pause between measurements hides a spell's end, so it is only as long as helps."""
@@ -100,140 +109,133 @@ class Load(metaclass=Slotted):
         heavy_ns = _HEAVY_SYNC_NS if now < self._heavy_until else 0
         return max(_WAITS_PER_SYNC * self.strain.waits.slow_ns, busy_ns, heavy_ns)
 
+    def is_own_machine(self, name: int) -> bool:
+        return self._machine is not self._own and name == self._machine.name != 0
+
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
-        weight = min(spans, 0.25)
-        if now >= self._review_at:
-            self._review(now)
-        if self._spent_ns:
-            self._own.timer_ran(late_ns, weight)
-            if self._machine:
-                least = self._machine.weight_of_timer(now)
-                self._machine.timer_ran(late_ns, max(weight * self._part, least))
-        self._punctual_timers = (self._punctual_timers + 1) * (late_ns < _PUNCTUAL_NS)
-        if self._punctual_timers > 2:  # A node with few timers forgets as quickly as a busy one.
-            weight = min(spans, 0.8 * _LATELY)
-        self._lately_ns += (min(late_ns, _MOST_COUNTED_NS) - self._lately_ns) * weight / _LATELY
-        if _HEAVY_STEP_NS <= late_ns < _HEAVY_SYNC_NS:
-            self._heavy_until = now + _HEAVY_FOR_NS
-        if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
-            self._probe(late_ns, now)
-        if self._was_late or self._lately_ns > _NOTICEABLY_LATE_NS:
-            self._follow_spell(now)
+        if self.look(now):
+            self._own.timer_ran(late_ns, min(spans, 0.25))
+            if self._machine is not self._own:
+                self._machine.timer_ran(late_ns, min(spans, 0.25) * self._part)
+        if late_ns > _PUNCTUAL_NS or self._lately_ns or now >= self._sample_at:
+            self._follow_lateness(late_ns, spans, now)
 
-    def handed_over(self, path: Excess, delay_ns: int, now: int) -> None:
-        """A station or an application that waits for the machine's CPUs shows only in this."""
-        if self._machine:
-            if (late_ns := path.of(delay_ns)) and now >= self._handed_at:
-                self._handed_at = now + _SMOOTHING_NS // 4
-                self._machine.handed_over(late_ns, self._part / 4)
-            if now >= self._review_at:
-                self._review(now)
+    def puts_off(self, ticket: Ticket, now: int) -> bool:
+        """Whether there is no time for the order just now. Its flow then gets a later place."""
+        self._asked_at = now
+        if is_late := self.wait_ns(True, 0, now) > BRIEF_WAIT_NS:
+            for capacity in self._capacities:
+                capacity.ask(gaps_of(ticket), now)
+            self._follow_pace(now)
+        return is_late
 
-    def is_own_machine(self, name: int) -> bool:
-        return self._machine is not None and name == self._machine.name != 0
-
-    def renew_gap(self, now: int) -> None:
-        """Call while there is a gap. A node that only refuses orders uses CPU time too."""
-        if now >= self._review_at:
-            self._review(now)
-        else:
-            self._follow_gap(now)
-
-    def _follow_gap(self, now: int) -> None:
-        own_ns = gap_ns = self._own.gap_ns(now)
-        if self._machine and (shared_ns := self._machine.gap_ns(now)) > own_ns:
-            gap_ns = shared_ns
-        if gap_ns:
-            if now - self._excess_at > _BETWEEN_BURSTS_NS and not self.strain.gap_ns:
-                self._burst_ends = now + _BURST_NS
-            self._excess_at = now
-            if now < self._burst_ends:
-                return
-        if gap_ns != self.strain.gap_ns or own_ns != self.own_strain.gap_ns:
-            if not self.strain.gap_ns:
-                self.began_at = now
-            self._gaps_ns = gap_ns, own_ns
-            self._restate(self.strain.waits)
-
-    def order_came(self, flow: str, weight: float, is_own: bool, now: int) -> int:
-        """Count an order that asks for time, and return how long it would wait for its turn."""
-        self._asked_at, ordered_at = now, self._ordered_at
+    def order_came(self, ticket: Ticket, is_own: bool, now: int) -> int:
+        """Count an order that asks for time, and return how long it would wait for that."""
+        self._asked_at = now
         if self._probes:
-            self.probe_at = min(self.probe_at, now + _PROBE_EVERY_NS)
-        if now >= self._review_at:
-            self._review(now)
-        if not self._spent_ns:
+            self._sample_at = min(self._sample_at, now + _PROBE_EVERY_NS)
+            self.probe_at = min(self.probe_at, self._sample_at)
+        if not self.look(now):
             return 0
-        if len(ordered_at) >= _MOST_FLOWS:
-            ordered_at.clear()
-        pause_ns, ordered_at[flow] = now - ordered_at.get(flow, -NEVER), now
-        wait_ns = self._own.ask(pause_ns, weight, now)
-        if self._machine:
-            shared_ns = self._machine.ask(pause_ns, weight, now)
-            wait_ns = shared_ns if is_own and shared_ns > wait_ns else wait_ns
-        self._follow_gap(now)
-        return wait_ns
+        for capacity in self._capacities:
+            if now < capacity.cells[WATCHED_TO]:
+                capacity.ask(gaps_of(ticket), now)
+        self._follow_pace(now)
+        return self.wait_ns(is_own, 0, now)
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""
+        orders_ahead *= self._spent_ns > 0
         wait_ns = self._own.wait_ns(orders_ahead, now)
-        if is_own and self._machine:
-            return max(wait_ns, self._machine.wait_ns(orders_ahead, now))
-        return wait_ns
+        return max(wait_ns, self._machine.wait_ns(orders_ahead, now)) if is_own else wait_ns
 
     def book(self, is_own: bool, now: int) -> None:
         """An order's own node books both of its ends with the machine."""
-        if self._spent_ns:
-            self._own.book(1, now)
-            if is_own and self._machine:
-                self._machine.book(2, now)
+        if not (self._spent_ns or self.cpu_ns()):
+            return
+        self._spent_ns = self._spent_ns or self.cpu_ns()
+        self._own.book(1, now)
+        if is_own and self._machine is not self._own:
+            self._machine.book(2, now)
 
     def begin(self) -> None:
-        """An order's turn has come."""
-        if self._spent_ns:
-            self._own.begin()
-            if self._machine:
-                self._machine.begin()
+        """An order's time has come."""
+        if self._is_watching:
+            for capacity in self._capacities:
+                capacity.begin()
 
-    def _review(self, now: int) -> None:
-        """Count the CPU used since the last call. A nearly idle process seldom reviews itself."""
-        self._review_at = now + _REVIEW_EVERY_NS
-        if not (spent_ns := self.cpu_ns()):
+    def look(self, now: int) -> bool:
+        """Bring the accounts up to date, if any are being kept. Returns whether they are."""
+        if not self._is_watching and (
+            now >= self._machine.cells[WATCHED_TO] and now >= self._own.cells[WATCHED_TO]
+        ):
+            return False
+        if now >= self._read_at + _READ_CPU_EVERY_NS:
+            spent_ns = self.cpu_ns()
+            watched = [each for each in self._capacities if now < each.cells[WATCHED_TO]]
+            for capacity in watched:
+                capacity.spend((spent_ns - self._spent_ns) * self._is_watching, now)
+            self._is_watching, self._read_at, self._spent_ns = bool(watched), now, spent_ns
+            self._follow_pace(now)
+        return self._is_watching
+
+    def _follow_pace(self, now: int) -> None:
+        """Until the last turn that it may have named is over, the node looks out for the end."""
+        own, shared, old = self._own.pace(now), self._machine.pace(now), self.strain
+        if not (own[2] or shared[2] or old.delay_ns):
             return
-        new_ns, self._spent_ns = spent_ns - (self._spent_ns or spent_ns), spent_ns
-        self._unspent_ns += new_ns
-        if now >= self._calm_until or self._unspent_ns > _CALM_CPU_NS:
-            self._own.spend(self._unspent_ns, now)
-            self._unspent_ns = 0
-            self._calm_until = now + _CALM_REVIEW_EVERY_NS * self._own.is_calm(now)
-        late_ns = self._lately_ns
-        if self._machine:
-            self._machine.spend(new_ns, now)
-            late_ns = self._machine.late_ns
-            if self._was_late and self._machine.share > _BUSY_SHARE and not self._probes:
-                self.probe_at = now + _BUSY_LOOK_NS
-        self.slack_ns = int(_SLACK_PER_WAIT * late_ns) if late_ns > _PUNCTUAL_NS / 2 else 0
-        if self.strain.gap_ns:
-            self._follow_gap(now)
+        gap_ns, delay_ns = max(own[0], shared[0]), max(own[1], shared[1])
+        if old.gap_ns > 0 == gap_ns or self.own_strain.gap_ns > 0 == own[0]:
+            self.gaps_ended += 1
+            self.announce()
+        elif old.delay_ns > 0 == delay_ns or self.own_strain.delay_ns > 0 == own[1]:
+            self.announce()
+        self.began_at = min(self.began_at, now) if gap_ns else NEVER
+        self.budget.patience_ns = _PATIENCE_PER_DELAY * delay_ns
+        self._paces = (gap_ns, delay_ns), own[:2]
+        self._restate(old.waits)
+        is_needed = delay_ns and now - self._asked_at < 2 * gap_ns + SECOND
+        self._full_to = min(own[2] or NEVER, shared[2] or NEVER) if is_needed else NEVER
+        self.probe_at = min(self._sample_at, max(self._full_to, now + _READ_CPU_EVERY_NS))
+
+    def _follow_lateness(self, late_ns: int, spans: float, now: int) -> None:
+        # It counts late timers in a row upwards, and punctual ones downwards.
+        count, weight = self._in_a_row, min(spans, 0.25)
+        self._in_a_row = count = max(count, 0) + 1 if late_ns > _PUNCTUAL_NS else min(count, 0) - 1
+        if count <= -_LATE_IN_A_ROW:  # A node with few timers forgets as quickly as a busy one.
+            weight = min(spans, 0.8 * _LATELY)
+        elif count >= _LATE_IN_A_ROW and late_ns > 2 * _NOTICEABLY_LATE_NS and self._spent_ns:
+            for capacity in self._capacities:
+                capacity.watch(now)
+        self._lately_ns += (min(late_ns, _MOST_COUNTED_NS) - self._lately_ns) * weight / _LATELY
+        if _HEAVY_STEP_NS <= late_ns < _HEAVY_SYNC_NS:
+            self._heavy_until = now + _HEAVY_FOR_NS
+        if now >= self._sample_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
+            self._probe(late_ns, now)
+        if self._was_late or self._lately_ns > _NOTICEABLY_LATE_NS:
+            self._follow_spell(now)
+        elif count < 0 and self._lately_ns < _PUNCTUAL_NS / 4:
+            self._lately_ns = 0
+        self.probe_at = min(self._sample_at, max(self._full_to, now + _READ_CPU_EVERY_NS))
 
     def _follow_spell(self, now: int) -> None:
         """A late node sets a timer if it has none, unless nobody has needed it for long.
 
-        On a machine that is still busy, punctual timers are only a lull.
+        On a machine that is still full, punctual timers are only a lull.
         """
-        is_busy = self._machine is not None and self._machine.share > _BUSY_SHARE
-        if (is_late := is_busy or self._lately_ns > _PUNCTUAL_NS) != self._was_late:
+        is_late = self._lately_ns > _PUNCTUAL_NS or self.strain.gap_ns > 0
+        if is_late != self._was_late:
             self._was_late, self._late_since = is_late, now
             self._restate(self.strain.waits)
             if not is_late:
                 self._calm(now)
-        if is_late and now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS:
-            pause_ns = _BUSY_LOOK_NS if is_busy else _LOOK_AGAIN_NS
-            pause_ns = max(self.rest_ns(_IDLE_PROBE_EVERY_NS), pause_ns)
-            self.probe_at = self.probe_at if self._probes else now + pause_ns
+        is_needed = now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS
+        if is_late and is_needed and not self._probes:
+            self._sample_at = now + max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS)
+            self.probe_at = min(self.probe_at, self._sample_at)
 
     def _calm(self, now: int) -> None:
         self.calmed_at = now
@@ -253,7 +255,7 @@ class Load(metaclass=Slotted):
         spell_ns = now - self._probing_since if is_idle else 0
         idle_ns = min(max(spell_ns // 10, (spell_ns - _SHORT_SPELL_NS) // 2), _IDLE_PROBE_EVERY_NS)
         pause_ns = max(self.rest_ns(2 * idle_ns) // 2, _PROBE_EVERY_NS)
-        self.probe_at = now + pause_ns if self._probes else NEVER
+        self._sample_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:
             self._restate(waits)
             self.announce()
@@ -272,7 +274,6 @@ class Load(metaclass=Slotted):
         return Delay(coarse(usual_ns), coarse(1.15 * slow_ns))
 
     def _restate(self, waits: Delay) -> None:
-        gap_ns, own_ns = self._gaps_ns
-        name = self._machine.name if self._machine else 0
-        self.strain = Strain(gap_ns, waits, self._was_late, name)
-        self.own_strain = Strain(own_ns, waits, self._was_late, name)
+        name = self._machine.name if self._machine is not self._own else 0
+        self.strain, own = (Strain(*each, waits, self._was_late, name) for each in self._paces)
+        self.own_strain = own if own != self.own_strain else self.own_strain

@@ -1,4 +1,4 @@
-"""One link's part in shedding load: its ends tell each other their strain, and both obey it.
+"""One link's part in shedding load: its ends tell each other their strain, and flows take turns.
 
 An order is refused at its requester's own node, before any planning or message. Every flow may
 cause equally much work for its weight, so those that ask most are refused first.
@@ -6,62 +6,44 @@ cause equally much work for its weight, so those that ask most are refused first
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from zlib import crc32
-
-from msgspec.structs import replace
 
 from entlink.link.capacity import WIDEST_GAP_NS
-from entlink.link.load import CALM, Load
+from entlink.link.load import CALM, Load, gaps_of
 from entlink.model.delays import slower
 from entlink.model.names import flow_of
-from entlink.model.orders import Quote, Terms
+from entlink.model.orders import Quote
 from entlink.model.refusals import too_busy
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
-_LONGEST_WAIT_NS = 2 * SECOND
-"""A refusal names no later time to retry, as the overload may be over by then."""
-_LONGEST_STANDING_NS = SECOND
-_WATCH_NS = 10 * SECOND
-"""For so long after a gap the flows are still told apart, as the gap may well come back."""
-_LONGEST_LEASE_NS = 1250 * MS
-_STANDING_PART = 3 * MS // 4
-_MOST_EFFORT, _LONE_PAIRS_PER_EFFORT = 2, 8
-"""No order counts for more, so a flow that orders half as often as another fares no worse.
-
-journal/metro-under-overload.md has what each kind of order costs.
-"""
-_HEAD_START_NS = SECOND // 4
+_SAVED_TURNS = 3
+"""A flow that has let its turns pass may make up for so many."""
+_HEAD_START_NS = 50 * MS
 """Every flow counts as having paused for so long when a gap begins."""
 
 
 @dataclass(slots=True)
 class _Flow:
-    credit: float
-    """It is counted in gaps of `gap_ns`, so a wider gap devalues it. It lasts for two orders.
-
-    Any order passes with a credit of one, or cheap orders would always go before a dear one.
-    """
-    gap_ns: int
-    pause_ns: int
-    """The mean time between the flow's orders, the refused ones included."""
-    ordered_at: int
+    turn_at: int
     refused: int = 0
+    is_modest: bool = False
+    """Whether it has had a turn to spare since it was last refused."""
 
 
 class Ration:
     def __init__(self, load: Load, peer: Channel) -> None:
         self.theirs = self._told = CALM
-        self._heard_at = self._theirs_until = self._since = self._watched_until = 0
         self.calmed_at = -NEVER
         """When either end's last spell of lateness ended. The delays that it swelled are void."""
         self.on_calm: Callable[[int], None] = lambda _: None
         self._shares_machine = False
         self._load = load
         self._peer = peer
-        self._flows: dict[str, _Flow] = {}  # of this node's applications
+        self.flows: dict[str, _Flow] = {}  # of this node's applications, while there is a gap
+        self._began_at = self._gaps_ended = 0  # of the link's gap
+        self._last: tuple[Ticket, int] | None = None  # which passed, and when its turn began
 
     def cpu_ns(self) -> int:
         """The CPU time that this node has used."""
@@ -74,103 +56,96 @@ class Ration:
         if theirs is CALM:
             return own
         waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
-        return Strain(max(own.gap_ns, theirs.gap_ns), waits, was_late)
+        gap_ns, delay_ns = max(own.gap_ns, theirs.gap_ns), max(own.delay_ns, theirs.delay_ns)
+        return Strain(gap_ns, delay_ns, waits, was_late)
 
     def new_session(self) -> None:
-        self.theirs = self._told = CALM
-        self._shares_machine = False
+        self.peer_says(CALM, self.calmed_at)
+        self._told = CALM
         self.tell()
 
     def tell(self) -> None:
-        """Long waits and a spell's end are worth a datagram. All else waits for the next order."""
-        if self._load.strain.waits != self._told.waits or _calms(self._told, self._load.strain):
+        """Long waits and an end of trouble are worth a datagram. All else waits for an order."""
+        told, strain = self._told, self._for_peer()
+        if strain.waits != told.waits or _calms(told, strain) or told.delay_ns > strain.delay_ns:
             self._send(Pace.TWICE)
         if self._load.calmed_at > self.calmed_at:
             self._calm(self._load.calmed_at)
 
-    def order_came(self, now: int) -> None:
-        if self.theirs.gap_ns and now > self._theirs_until:
-            self._end_their_gap()
-        if (self._load.own_strain if self._shares_machine else self._load.strain) != self._told:
-            self._send(Pace.LATER)
+    def lifts_turns(self) -> bool:
+        """Whether a gap has ended since the last call. All turns are then forgotten."""
+        if has_ended := self._gaps_ended != self._load.gaps_ended:
+            self._gaps_ended, self._began_at, self._last = self._load.gaps_ended, 0, None
+            self.flows.clear()
+        return has_ended
+
+    def order_came(self) -> None:
+        """The peer must hear of a much wider gap before the order's flow comes back."""
+        if self._load.strain is not self._told is not (strain := self._for_peer()):
+            self._send(Pace.ONCE if strain.gap_ns > 2 * self._told.gap_ns else Pace.LATER)
 
     def peer_says(self, strain: Strain, now: int) -> None:
-        """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
         if _calms(self.theirs, strain):
             self._calm(now)
-        is_calm = not (strain.gap_ns or strain.waits.slow_ns or strain.was_late)
-        self.theirs, self._heard_at = CALM if is_calm else strain, now
+        if self.theirs.gap_ns and not strain.gap_ns:
+            self._gaps_ended = -1
+            self._load.announce()
+        is_calm = not (strain.delay_ns or strain.waits.slow_ns or strain.was_late)
+        self.theirs = CALM if is_calm else strain
         self._shares_machine = self._load.is_own_machine(strain.machine)
-        self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)
+        if strain.gap_ns and self._last:  # That order's place in the peer's calendar is now known.
+            self._began_at = self._began_at or now
+            self._take_turn(*self._last, max(strain.gap_ns, self._load.strain.gap_ns))
+            self._last = None
 
     def objection(self, ticket: Ticket, now: int, withheld: int = 0) -> Quote | None:
-        """A flow earns credit only in the pauses between its orders, so a new gap acts at once.
-
-        Its client has `withheld` so many orders since the last, because a refusal still stood.
-        """
-        if self._load.strain.gap_ns:
-            self._load.renew_gap(now)
-        if self.theirs.gap_ns and now > self._theirs_until:
-            self._end_their_gap()
-        if gap_ns := max(self._load.strain.gap_ns, self.theirs.gap_ns):
-            if now > self._watched_until:
-                own_since = self._load.began_at if self._load.strain.gap_ns else now
-                their_since = self._heard_at if self.theirs.gap_ns else now
-                self._since = min(own_since, their_since) - _HEAD_START_NS
-            self._watched_until = now + _WATCH_NS
-        elif now > self._watched_until:
+        """Its client has `withheld` so many orders since the last, as it was not their turn."""
+        if not (self._load.look(now) or self.theirs.gap_ns) or not (gap_ns := self.strain.gap_ns):
+            self._last = ticket, now
             return None
-        since, effort = self._since, _effort(ticket.terms)
-        if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
-            # Flows start with unlike credits, or a crowd of them would all pass at one moment.
-            credit = 1 - effort + effort * crc32(ticket.name.encode()) / 2**32
-            if ticket.terms.deadline_ns > WIDEST_GAP_NS:  # Such a flow may never order again.
-                credit = 1
-            flow = self._flows[name] = _Flow(credit, gap_ns, now - since, since)
-        pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
-        flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
+        self._began_at = self._began_at or min(self._load.began_at, now)
+        flow = self._flow(ticket)
         flow.refused += withheld
-        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns if gap_ns else effort
-        saved = flow.credit * flow.gap_ns / gap_ns if gap_ns > flow.gap_ns else flow.credit
-        flow.credit, flow.gap_ns = min(saved + earned, 1 + effort), gap_ns
-        if flow.credit >= 1:
-            flow.credit -= effort
-            return None
+        if (saved := (now - flow.turn_at) * ticket.weight / gap_ns) >= 0:
+            since = now - int(min(saved, _SAVED_TURNS) * gap_ns / ticket.weight)
+            self._take_turn(ticket, since, gap_ns)
+            flow.is_modest = saved >= 1 or (flow.is_modest and not flow.refused)
+            is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
+            if flow.is_modest or is_rare or not self._load.puts_off(ticket, now):
+                self._last = ticket, since
+                return None
         flow.refused += 1
-        return too_busy(int(min((1 - flow.credit) * gap_ns / ticket.weight, _LONGEST_WAIT_NS)))
+        return too_busy(flow.turn_at - now)
 
-    def refuses_for_ns(self, quote: Quote, now: int) -> int:
-        """How long the flow's next orders would get this objection too. A new gap may be brief."""
-        wait_ns = int((quote.retry_after_ms or 1) - 1) * _STANDING_PART
-        if self.theirs.gap_ns > self._load.strain.gap_ns:
-            wait_ns = min(wait_ns, self._theirs_until - now)
-        return min(wait_ns, now - self._since, _LONGEST_STANDING_NS)
+    def wait_ns(self, ticket: Ticket, now: int) -> int:
+        """How long it is until the next turn of the order's flow."""
+        flow = self.flows.get(flow_of(ticket.name))
+        return max(flow.turn_at - now, 0) if flow else 0
 
     def stands_for(self, ticket: Ticket) -> int:
         """Count an order that got through, plus its flow's refusals since the last that did."""
-        if not (self._flows and (flow := self._flows.get(flow_of(ticket.name)))):
+        if not (self.flows and (flow := self.flows.get(flow_of(ticket.name)))):
             return 1
         refused, flow.refused = flow.refused, 0
         return 1 + refused
+
+    def _flow(self, ticket: Ticket) -> _Flow:
+        name, first_at = flow_of(ticket.name), self._began_at - _HEAD_START_NS
+        return self.flows.get(name) or self.flows.setdefault(name, _Flow(first_at))
+
+    def _take_turn(self, ticket: Ticket, since: int, gap_ns: int) -> None:
+        self._flow(ticket).turn_at = since + min(int(gaps_of(ticket) * gap_ns), WIDEST_GAP_NS)
 
     def _calm(self, at: int) -> None:
         self.calmed_at = at
         self.on_calm(at)
 
-    def _end_their_gap(self) -> None:
-        self.peer_says(replace(self.theirs, gap_ns=0), 0)
+    def _for_peer(self) -> Strain:
+        return self._load.own_strain if self._shares_machine else self._load.strain
 
     def _send(self, pace: Pace) -> None:
-        self._told = self._load.own_strain if self._shares_machine else self._load.strain
+        self._told = self._for_peer()
         self._peer.send(self._told, pace)
-
-
-def _effort(terms: Terms) -> float:
-    """How many gaps an order takes. The unit is the CPU time of an order with one hand-over."""
-    if terms.is_resumable:
-        return _MOST_EFFORT
-    more_pairs = 0 if terms.together else terms.pairs - 1
-    return min(1 + more_pairs / _LONE_PAIRS_PER_EFFORT, _MOST_EFFORT)
 
 
 def _calms(old: Strain, new: Strain) -> bool:

@@ -71,7 +71,7 @@ class Watch(metaclass=Slotted):
 
     def _expect(self, owed: _Owed, usual_ns: int, now: int) -> None:
         self._since[owed] = now
-        patience_ns = self._peer.patience_ns + self._load.slack_ns
+        patience_ns = self._peer.patience_ns + self._load.budget.patience_ns
         self._alarms[self._probe_peer, owed] = now + usual_ns + patience_ns
 
     def _probe_peer(self, owed: _Owed, now: int) -> None:

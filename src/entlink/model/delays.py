@@ -47,6 +47,14 @@ def slower(one: Delay, other: Delay) -> Delay:
     return one if one[1] >= other[1] else Delay(one[0], other[1])
 
 
+def pooled(own: Delay, machine_ns: int) -> Delay:
+    """On a full machine all steps wait alike, so a step's few samples count only if they stand out.
+
+    `machine_ns` is how long one in ten waits there, or 0 if the machine is not full.
+    """
+    return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2, machine_ns)
+
+
 class Lag(NamedTuple):
     """What one application adds."""
 

@@ -2,7 +2,7 @@
 
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.orders import Cause, Quote, Reason, Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 
 _RETRY_AFTER_MS = {
     Reason.CATCHING_UP: 100.0,
@@ -30,4 +30,5 @@ def kept_waiting(terms: Terms) -> Quote:
 
 
 def too_busy(wait_ns: int) -> Quote:
-    return Quote(0.0, Reason.OVERLOADED, wait_ns // MS + 1.0, cause=Cause.CPU)
+    """It names no late time to retry, as the overload may be over by then."""
+    return Quote(0.0, Reason.OVERLOADED, min(wait_ns, 2 * SECOND) // MS + 1.0, cause=Cause.CPU)

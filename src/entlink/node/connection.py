@@ -124,17 +124,17 @@ class ClientConnection(metaclass=Slotted):
         is_first_sending = submitted is not None and submitted >= self.greeted_at
         return is_first_sending and f"/{self.client}{MADE_UP}" in name
 
-    def ping(self, now: int) -> None:
+    def ping(self, now: int, lifts: str = "") -> None:
         if not self.pinged:
             self.clock.pinged(now)
             self.pinged = self.owes_pong = True
             self.pings += 1
-            self.send(Ping(self.has_old_token))
+            self.send(Ping(self.has_old_token, lifts))
 
-    def probe(self, now: int) -> int:
+    def probe(self, now: int, lifts: str = "") -> int:
         """Returns the count of `pongs` that will show that the client has read all so far."""
         self.pinged = False
-        self.ping(now)
+        self.ping(now, lifts)
         return self.pings
 
     def roll_call(self, since: int, now: int) -> int:

@@ -9,7 +9,6 @@ from heapq import heappop, heappush, nlargest
 from operator import attrgetter
 from typing import Protocol
 
-from entlink.link.capacity import Excess
 from entlink.link.load import Load
 from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -33,7 +32,6 @@ _MISSED_BY = 3
 class _LagSamples:
     taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
-    path: Excess = field(default_factory=Excess)
     retime_at: int = 0
     slow_since: int = NEVER
     last_ns: int = 0
@@ -123,7 +121,6 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _LagSamples())
-        self._load.handed_over(state.path, after_ns, now)
         if in_time and after_ns < _CREDIBLE_NS:
             state.slow_since = NEVER
         else:

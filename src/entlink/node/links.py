@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from typing import Any
 
-from entlink._native import ChannelSet, RepeatBudget
+from entlink._native import ChannelSet
 from entlink.link.history.book import link_of_filed
 from entlink.link.history.entries import Entry, LastWord
 from entlink.link.host import Host
@@ -34,7 +34,7 @@ class NodeLinks(metaclass=Slotted):
         self.wake_at: dict[ServedLink, int] = {}
         """When each link's next alarm rings."""
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
-        self.budget = host.log.budget = RepeatBudget()
+        self.budget = host.load.budget
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
         self.copying = host.copying.links

@@ -34,6 +34,8 @@ class NewsRounds:
             self._left, self._apps, self._next = [*self._links], sorted(apps), None
         for link in self._left[:_LINKS_AT_ONCE]:
             link.end.ration.tell()
+            if link.end.ration.lifts_turns():
+                link.tally.lift_turns(now)
             link.end.role.new_lags(self._apps, now)
             if self._has_disk_news:
                 self._links.tell_condition([link], now)

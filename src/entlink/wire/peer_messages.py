@@ -187,13 +187,15 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """How short of CPU the sender is, until it says otherwise. A session starts with none."""
 
     gap_ns: int = 0
-    """The least mean time that the sender allows between a flow's orders, for a weight of one."""
+    """How long a flow must wait after an order that takes one gap."""
+    delay_ns: int = 0
+    """While the sender is full, one in ten steps of a hand-over may wait longer than this."""
     waits: Delay = Delay()
     """How long its work waits for a CPU, if that is long."""
     was_late: bool = False
     """Whether its timers have lately run late, which swells the delays that it measures."""
     machine: int = 0
-    """Names the capacity that the sender shares. A peer that shares it too knows that gap."""
+    """Names the capacity that the sender shares. A peer that shares it too knows that pace."""
 
 
 # To the lead

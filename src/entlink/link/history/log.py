@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
-from entlink._native import RepeatBudget
 from entlink.link.history.entries import Entry, Spooled
 from entlink.link.load import Load
 from entlink.model.delays import Saves, coarse
@@ -32,7 +31,7 @@ _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
 _RETIME_WITHIN_NS = SECOND // 2
 """Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
-_REST_PER_SLACK = 64
+_REST_PER_PATIENCE = 64
 """A busy machine's nodes must not slow their disk further by timing it, or by telling of it."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
 SOUND_DISK = DiskState()
@@ -53,8 +52,7 @@ class SharedLog(metaclass=Slotted):
         """Why the disk cannot be trusted with new work."""
         self.disk = SOUND_DISK
         """The disk's state, as the node tells it to its peers."""
-        self.budget = RepeatBudget()
-        """The node gives the log the same budget as its channels."""
+        self._budget = load.budget
         self.retry_at = 0
         self.syncs = 0
         self.saves = Saves()
@@ -263,8 +261,8 @@ class SharedLog(metaclass=Slotted):
         if seems_slow or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             if took_ns < _DELAYS_ORDERS_NS:  # The sync may only have waited for a CPU.
-                idle_ns += self._load.rest_ns(self.budget.idle_pause_ns)
-                idle_ns += min(_REST_PER_SLACK * self._load.slack_ns, _RETIME_WITHIN_NS)
+                idle_ns += self._load.rest_ns(self._budget.idle_pause_ns)
+                idle_ns += min(_REST_PER_PATIENCE * self._budget.patience_ns, _RETIME_WITHIN_NS)
             self._sync_at = min(self._sync_at, now + idle_ns)
         was = self.disk
         sync_ns = min(self._disk_ns[1], self._times.delay.slow_ns)  # One may have been a pause.
@@ -281,7 +279,7 @@ class SharedLog(metaclass=Slotted):
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
             _logger.error("refusing orders: %s", self.complaint)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
-        if higher <= max(2 * lower, _SLOW_SYNC_NS // 2 + self._load.slack_ns):
+        if higher <= max(2 * lower, _SLOW_SYNC_NS // 2 + self._budget.patience_ns):
             return self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
@@ -293,7 +291,8 @@ class SharedLog(metaclass=Slotted):
     def _saves_are_news(self) -> bool:
         """Whether every link must hear. A link with measured orders hears smaller changes too."""
         lower, higher = sorted((self._told_saves_ns, self.saves.delay.usual_ns))
-        if is_news := higher - lower > max(lower // 4, _SLOW_SYNC_NS // 2 + self._load.slack_ns):
+        noise_ns = _SLOW_SYNC_NS // 2 + self._budget.patience_ns
+        if is_news := higher - lower > max(lower // 4, noise_ns):
             self._told_saves_ns = self.saves.delay.usual_ns
         return is_news
 

@@ -69,8 +69,8 @@ class Admissions:
         if ticket.name in self._in_line or ticket.name in self._unjudged:
             return
         line, flow = self._end.host.line, flow_of(ticket.name)
-        must_wait = line.must_wait(flow, ticket.weight, now)
-        self._end.ration.order_came(now)
+        must_wait = line.must_wait(flow, ticket, now)
+        self._end.ration.order_came()
         if self._epochs.active and (
             self._end.calendar.ask_after_jump(now) or must_wait or ticket.terms.periods
         ):

@@ -16,6 +16,7 @@ from entlink.model.delays import (
     Lag,
     RoundTrips,
     coarse,
+    pooled,
     slower,
 )
 from entlink.model.names import origin_of
@@ -107,9 +108,9 @@ class Timings:
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         delays = Delays(
-            herald,
-            slower(own.taking, far.taking),
-            slower(own.overstay, far.overstay),
+            pooled(herald, strain.delay_ns),
+            pooled(slower(own.taking, far.taking), strain.delay_ns),
+            pooled(slower(own.overstay, far.overstay), 2 * strain.delay_ns),
             coarse(peer_ns),
             _NONE if has_ticket else slower(load.syncs.delay, follower.sync),
             queueing_ns,

@@ -90,8 +90,7 @@ class Ordering:
         elif unchecked and request.unique_id:
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):
-            stands_ns = end.ration.refuses_for_ns(quote, now)
-            link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)
+            link.tally.refuse(connection, ticket, quote, now, submitted)
         else:
             asking = _request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now, unchecked)

@@ -96,12 +96,12 @@ class Placing:
                 self._read_clock(request, now)
             elif end.leads:
                 end.role.tell(request, now)
-            elif (line := end.host.line).must_wait(flow, ticket.weight, now):
+            elif (line := end.host.line).must_wait(flow, ticket, now):
                 asked.is_in_line = True
-                end.ration.order_came(now)
+                end.ration.order_came()
                 line.join(end.link, request, self._ask_late, last_call(request, now), now)
             else:
-                end.ration.order_came(now)
+                end.ration.order_came()
                 end.role.tell(request, now)
 
     def is_asking(self, name: str, client: str, submitted: int) -> bool:

@@ -321,9 +321,10 @@ class Readers(metaclass=Slotted):
         if order.side == REQUESTER:
             order.acknowledged = True
             self._tally.counters["acknowledged"] += 1
-            connection.send(
-                client.Acknowledged(order.name, record.chance, record.opened, order.unchecked)
-            )
+            answer = client.Acknowledged(order.name, record.chance, record.opened, order.unchecked)
+            if self._end.ration.flows:
+                answer.stands_ms = self._tally.next_turn_ms(connection, record.ticket, now)
+            connection.send(answer)
         else:
             offer = client.Incoming(
                 order.name, self._end.config.peer, record.ticket.terms, order.bases

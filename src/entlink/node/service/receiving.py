@@ -63,7 +63,7 @@ class Receiving:
     def _has_time(self, ticket: Ticket, now: int) -> bool:
         """The lead has admitted an order that did not wait in this node's line."""
         has_time = self._end.host.line.let_in(ticket, now)
-        self._end.ration.order_came(now)
+        self._end.ration.order_came()
         return has_time
 
     def adopt_orphans(self, now: int) -> None:

@@ -4,7 +4,7 @@ from collections import Counter, deque
 from itertools import islice
 from typing import Literal, NamedTuple
 
-from entlink.link.usage.totals import RunningTotals
+from entlink.link.end import End
 from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
@@ -72,8 +72,10 @@ class _Spell(NamedTuple):
 
 
 class Tally:
-    def __init__(self, link: str, totals: RunningTotals, node_waits: WaitHistogram) -> None:
-        self._link, self._totals = link, totals
+    def __init__(self, end: End, node_waits: WaitHistogram) -> None:
+        self._link, self._totals, self._ration = end.link, end.host.totals, end.ration
+        self._peer = end.config.peer
+        self._held_back: dict[ClientConnection, int] = {}  # until when
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, SetbackSeries] = {}
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
@@ -106,6 +108,18 @@ class Tally:
         if quote.reason in (Reason.OVERLOADED, Reason.OVER_SHARE):
             self._overloaded_at = now
 
+    def next_turn_ms(self, connection: ClientConnection, ticket: Ticket, now: int) -> float:
+        """How long the client is told to hold its orders back, which a gap's end cuts short."""
+        if wait_ns := self._ration.wait_ns(ticket, now):
+            self._held_back[connection] = now + wait_ns
+        return wait_ns / MS
+
+    def lift_turns(self, now: int) -> None:
+        for connection, until in self._held_back.items():
+            if now < until:
+                connection.probe(now, lifts=self._peer)
+        self._held_back.clear()
+
     def refuse(
         self,
         connection: ClientConnection,
@@ -115,7 +129,6 @@ class Tally:
         submitted: int | None = None,
         *,
         is_given_up: bool = False,
-        stands_ns: int = 0,
         is_counted: bool = False,
     ) -> None:
         """Give the request's `submitted` only if it has surely not been admitted.
@@ -123,8 +136,8 @@ class Tally:
         One that `is_given_up` for want of an answer may have been, and then has no verdict yet.
         """
         answer = Refused(ticket.name, quote)
-        if stands_ns:
-            answer.stands_ms = stands_ns / MS
+        if self._ration.flows:
+            answer.stands_ms = self.next_turn_ms(connection, ticket, now)
         if quote.reason is Reason.LINK_DOWN:
             answer.final = connection.is_first_with(ticket.name, submitted)
         else:
@@ -206,6 +219,7 @@ class Tally:
             self._node_waits.add(wait_ns)
 
     def forget_before(self, at: int) -> None:
+        self._held_back = {each: to for each, to in self._held_back.items() if not each.closed}
         for flow, refusals in list(self._refusals.items()):
             refusals.forget_before(at)
             if refusals.is_empty:

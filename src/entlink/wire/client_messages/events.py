@@ -30,6 +30,8 @@ class Welcome(BaseEvent):
 class Ping(BaseEvent):
     old_token: bool = False
     """A rotation is about to retire this connection's token, so send `show_token` too."""
+    lifts: str = ""
+    """Orders for this peer need be held back no longer, whatever `stands_ms` has said."""
 
 
 class Ok(BaseEvent):
@@ -62,6 +64,8 @@ class Acknowledged(BaseEvent):
     """A number that tells it from earlier and later orders of its name."""
     unchecked: tuple[str, ...] = ()
     """The neighbours that may have another order of its ID, and could not be asked."""
+    stands_ms: float = 0
+    """For so long, the node will refuse the application's new orders for this peer for `cpu`."""
 
 
 class Refused(BaseEvent):
@@ -72,7 +76,7 @@ class Refused(BaseEvent):
     needs_verdict: bool = False
     """With another reason: the node gave up waiting, and the order may have been admitted."""
     stands_ms: float = 0
-    """With `cpu`: for so long, the application's new orders for this peer need not be sent."""
+    """As in `Acknowledged`."""
 
 
 class Quoted(BaseEvent):
