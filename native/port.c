@@ -6,10 +6,13 @@
 #include <errno.h>
 #include <sys/socket.h>
 #include <sys/time.h>
+#include <time.h>
 
 #define BATCH 16
 /* More than any channel sends. The kernel cuts a longer datagram short, which spoils its seal. */
 #define MAX_DATAGRAM_BYTES 1536
+/* A stamp that is younger than this needs no check for jumps of the wall clock. */
+#define BRIEF_WAIT_NS MS
 
 typedef union {
     struct sockaddr_in v4;
@@ -20,7 +23,7 @@ typedef struct {
     PyObject_HEAD
     PyObject *receive;
     int fd;
-    Ns wake_at;
+    Ns wake_at, clocks_at;
     long long spared; /* So many more datagrams meet no injected fault, */
     Ns spared_until;  /* if they are sent before this. */
 } Port;
@@ -113,17 +116,40 @@ static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
     return none();
 }
 
-static PyObject *read_stamped(Port *self, PyObject *Py_UNUSED(nothing)) {
-    Batch batch;
-    int count = read_batch(self, &batch);
-    PyObject *list = count < 0 ? NULL : PyList_New(0);
-    for (int i = 0; list && i < count; i++) {
-        if (is_copy(&batch, i)) continue;
-        PyObject *pair = with_time(&batch, i, stamp_of(&batch, i));
-        if (!pair || PyList_Append(list, pair) < 0) Py_CLEAR(list);
-        Py_XDECREF(pair);
+/* The subclass works out the arrival of a datagram that has waited, as the wall clock may jump. */
+static bool pass_on(Port *self, Batch *batch, int i, Ns *arrived_at) {
+    struct timespec wall;
+    clock_gettime(CLOCK_REALTIME, &wall);
+    Ns stamp = stamp_of(batch, i), waited_ns = wall.tv_sec * SECOND + wall.tv_nsec - stamp;
+    if (waited_ns >= 0 && waited_ns < BRIEF_WAIT_NS) {
+        *arrived_at = now_ns() - waited_ns * 9 / 10; /* The wall clock may be slewed. */
+    } else {
+        PyObject *time = PyObject_CallMethod((PyObject *)self, "_arrival", "L", (long long)stamp);
+        bool ok = time && read_time(time, arrived_at);
+        if (!succeeded(time) || !ok) return false;
     }
-    return list;
+    PyObject *data = PyBytes_FromStringAndSize(batch->data[i], batch->messages[i].msg_len);
+    long long now = now_ns(), arrival = *arrived_at;
+    return data && succeeded(PyObject_CallFunction(self->receive, "NLL", data, now, arrival));
+}
+
+static bool tell_if_due(Port *self, const char *method, Ns now) {
+    return now < self->clocks_at || succeeded(PyObject_CallMethod((PyObject *)self, method, NULL));
+}
+
+static PyObject *read_all(Port *self, PyObject *Py_UNUSED(nothing)) {
+    Batch batch;
+    Ns began = now_ns(), arrived_at = 0;
+    if (!tell_if_due(self, "_read_clocks", began)) return NULL;
+    for (Ns now = now_ns(), total = 0;; now = now_ns()) {
+        int count = read_batch(self, &batch);
+        if (count < 0) return NULL;
+        if (!count) return tell_if_due(self, "_note_empty", began) ? PyLong_FromLongLong(now) : NULL;
+        for (int i = 0; i < count; i++)
+            if (!is_copy(&batch, i) && !pass_on(self, &batch, i, &arrived_at)) return NULL;
+        if ((total += count) > MAX_DATAGRAMS_PER_TURN && arrived_at > began)
+            return PyLong_FromLongLong(arrived_at);
+    }
 }
 
 /* From a route, whose first field is a numeric host and a port. Returns its size, or 0 on error. */
@@ -229,13 +255,14 @@ static void dealloc(Port *self) {
 
 static PyMethodDef methods[] = {
     METHOD("_drain", drain, METH_O),
-    METHOD("_read_stamped", read_stamped, METH_NOARGS),
+    METHOD("read_all", read_all, METH_NOARGS),
     METHOD("send", send_method, METH_FASTCALL),
     {0},
 };
 
 static PyMemberDef members[] = {
     {"wake_at", T_LONGLONG, offsetof(Port, wake_at), 0, NULL},
+    {"_clocks_at", T_LONGLONG, offsetof(Port, clocks_at), 0, NULL},
     {"_spared", T_LONGLONG, offsetof(Port, spared), 0, NULL},
     {"_spared_until", T_LONGLONG, offsetof(Port, spared_until), 0, NULL},
     {0},

@@ -311,8 +311,15 @@ class BatchPort:
         Any bytes that it returns are sent to where that datagram came from.
         """
 
-    def _read_stamped(self) -> list[tuple[bytes, int]]:
-        """A few datagrams, each with the wall time of its arrival. Empty if the socket is."""
+    _clocks_at: int
+    """From then on, `read_all` begins with `_read_clocks()`, and ends with `_note_empty()`."""
+
+    def read_all(self) -> int:
+        """Pass each datagram to `receive`, with the time and that of its arrival.
+
+        It asks `_arrival(stamp)` about one that has waited. It returns a time up to which every
+        datagram has been received: now, except in a flood.
+        """
 
     def send(self, datagrams: list[Any], now: int, /) -> None:
         """Each is a route and its bytes. One that cannot be sent is lost."""

@@ -4,11 +4,10 @@ import logging
 import os
 import socket
 from collections.abc import Callable
-from time import time_ns
 
-from entlink._native import MAX_DATAGRAMS_PER_TURN, BatchPort
+from entlink._native import BatchPort
 from entlink.model.config import Address
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.impairment import Impairment
@@ -21,8 +20,6 @@ BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
 
 _SO_TIMESTAMP = 29
-_BRIEF_WAIT_NS = MS
-"""A stamp that is younger than this needs no check for jumps of the wall clock."""
 _CLOCKS_EVERY_NS = SECOND
 _COMPLAINTS_EVERY_NS = 60 * SECOND
 
@@ -86,33 +83,20 @@ class StampedUdpPort(UdpPort):
         self, loop: Loop, address: Address, receive: Callable[[bytes, int, int], None]
     ) -> None:
         """`receive` takes a datagram, the time, and when the datagram arrived."""
-        super().__init__(loop, address, lambda _data, _now: None)
+        super().__init__(loop, address, receive)  # type: ignore[arg-type]
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
-        self._receive_stamped = receive
-        self._empty = read_clocks()  # All that waits in the socket arrived after these readings.
+        self._empty = self._latest = read_clocks()
+        """All that waits in the socket arrived after the first of these readings."""
 
-    def read_all(self) -> int:
-        """Returns a time up to which every datagram has been received: now, except in a flood."""
-        began = now = now_ns()
-        clocks, count = self._empty, 0
-        if now - clocks.now > _CLOCKS_EVERY_NS:
-            clocks = read_clocks()
-        while batch := self._read_stamped():
-            wall, now = time_ns(), now_ns()
-            for data, stamp in batch:
-                if 0 <= (waited_ns := wall - stamp) < _BRIEF_WAIT_NS:
-                    arrived_at = now - waited_ns * 9 // 10  # The wall clock may be slewed.
-                else:
-                    clocks = read_clocks()
-                    arrived_at, now = time_of(stamp, self._empty, clocks), clocks.now
-                    wall = clocks.wall
-                self._receive_stamped(data, now, arrived_at)
-            count += len(batch)
-            if count > MAX_DATAGRAMS_PER_TURN and arrived_at > began:
-                return arrived_at
-            now = now_ns()
-        self._empty = clocks
-        return now
+    def _read_clocks(self) -> None:
+        self._latest = read_clocks()
+
+    def _arrival(self, stamp: int) -> int:
+        self._latest, self._clocks_at = read_clocks(), 0
+        return time_of(stamp, self._empty, self._latest)
+
+    def _note_empty(self) -> None:
+        self._empty, self._clocks_at = self._latest, self._latest.now + _CLOCKS_EVERY_NS
 
     _drain = staticmethod(bool)  # type: ignore[assignment]
     """Waking the loop is enough, so the handler is a built-in that does nothing."""

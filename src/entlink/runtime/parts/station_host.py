@@ -105,14 +105,14 @@ class StationHost(metaclass=Slotted):
         now = port.read_all()
         if now >= self._chores_at:
             now = self._do_chores(now)
-        if stirred:
-            link, *others = stirred
-            del stirred[link]
+        if len(stirred) == 1:
+            link = stirred.popitem()[0]
             self._send(link, link.rig.advance(now), now)
+        elif stirred:
             # In a flood, reading before every link would leave no time to answer anything.
-            links_a_read = 1 + len(others) // _READS_PER_TURN
-            for count, link in enumerate(others, 1):
-                if count % links_a_read == 0:
+            links_a_read = 1 + (len(stirred) - 1) // _READS_PER_TURN
+            for count, link in enumerate([*stirred]):
+                if count and count % links_a_read == 0:
                     now = self._hear()
                 del stirred[link]
                 self._send(link, link.rig.advance(now), now)
