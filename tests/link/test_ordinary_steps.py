@@ -25,20 +25,20 @@ def test_an_order_with_no_hitch_gets_no_general_review(terms, monkeypatch):
     play(terms)
 
 
-@pytest.mark.parametrize(("lost_for_s", "outcome"), [(0.003, "fulfilled"), (0.5, "failed")])
-def test_a_herald_that_overtakes_the_follower_s_word_waits_for_it(lost_for_s, outcome):
+def test_a_herald_that_overtakes_the_follower_s_word_stands_for_it():
     cluster = Cluster([link(success_prob=0.01)], seed=1)
     cluster.run(1)
     order = cluster.app("b").order("a", ONE_PAIR)
     lead = cluster.nodes["a"].node.links.get("a:b").end
     cluster.run_until(lambda: lead.book.open)
-    send, until_s = cluster.network.send, cluster.now_s + lost_for_s
+    send, until_s = cluster.network.send, cluster.now_s + 0.5
     to_lead = cluster.nodes["b"].node.links.get("a:b").end.peer.route
     cluster.network.send = lambda node, datagrams: send(
         node, [each for each in datagrams if each[0] != to_lead or cluster.now_s > until_s]
     )
     cluster.run_until(lambda: lead.book.open[order.name].heralded)
-    assert cluster.now_s < until_s and not recorded(cluster, records.Incoming)
-    run_to_end(cluster, order)
-    assert order.outcome.state == outcome
+    assert cluster.now_s < until_s and not lead.replica.is_safe(lead.book.open[order.name])
+    cluster.run(0.001)
+    assert recorded(cluster, records.Incoming) and recorded(cluster, records.Stored, "a")
+    assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)

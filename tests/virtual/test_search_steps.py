@@ -66,7 +66,7 @@ def test_it_finds_a_receiver_that_never_hears_of_an_offer_that_it_missed(monkeyp
 def test_it_finds_a_lone_end_that_acknowledges_what_only_its_disk_has(monkeypatch):
     def go_alone_and_presume(replica):
         go_alone(replica)
-        replica.shared_stamp = NEVER
+        replica.paired_stamp = NEVER
 
     go_alone = Replica.go_alone
     monkeypatch.setattr(Replica, "go_alone", go_alone_and_presume)

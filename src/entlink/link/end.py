@@ -157,7 +157,7 @@ class End(metaclass=Slotted):
         self._is_in_round = False
         self._next_rounds: deque[LinkOrder] = deque()
         self.to_arm: list[int] = []
-        """The stamps of the grants that have become safe."""
+        """The stamps of the grants that may now be armed."""
 
     def join(self, role: Role, applications: Applications, handlers: dict[type, Handler]) -> None:
         """The `handlers` are those of `Steps`, which takes the peer's facts."""
@@ -306,7 +306,8 @@ class End(metaclass=Slotted):
         part is ever entered twice. Before this end has caught up nothing is done, as every open
         order gets a round then. An order that needs this is no longer ordinary.
         """
-        order.deviate()
+        if order.is_ordinary:
+            order.deviate()
         if self._is_in_round:
             self._next_rounds.append(order)
         elif self.replica.caught_up:
@@ -338,6 +339,25 @@ class End(metaclass=Slotted):
             self.applications.admitted(order, now)
         if slot and not (order.attended and self.grants.generation):
             self.fence(order, now)
+
+    def share(self, order: LinkOrder, now: int) -> None:
+        """Both ends have the order, and both disks have it or its ticket."""
+        if order.cancelled or self.replica.is_shared(order):
+            return
+        order.share()
+        self.watch.forget(order.name)
+        self.want_arm(order.record.opened, now)
+        if order.side == records.REQUESTER and not self.leads:
+            self.peer.send(peer.Shared(order.name), Pace.TWICE)
+        if order.is_ordinary:
+            self.applications.announce(order, now)
+        else:
+            self.changed(order, now)
+
+    def want_arm(self, stamp: int, now: int) -> None:
+        if (queued := self.grants.queue.get(stamp)) and not (queued.armed or stamp in self.to_arm):
+            self.to_arm.append(stamp)
+            self.host.line.unarmed.setdefault(self, now)
 
     def attend(self, order: LinkOrder, present: bool, now: int) -> None:
         """No pairs are made for an application that is not there to get them."""
@@ -402,6 +422,10 @@ class End(metaclass=Slotted):
         if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
             self._unnoted_delays.append(delay_ns)
         if queued := self.grants.queue.get(herald.stamp):
+            if (
+                not queued.order.is_shared
+            ):  # The other end has armed it, which is as good as its word.
+                self.share(queued.order, now)
             self.heralds.keep(herald, queued.order.record.ticket.terms, queued.slot.recipe, now)
         else:
             self.heralds.spare(herald, now)

@@ -177,7 +177,12 @@ class Follower:
         end = self._end
         if order := end.replica.receive(fact):
             end.watch.forget(order.name)
+            has_ticket = type(fact) is records.OrderOpened and fact.record.book
+            if has_ticket:
+                end.tickets.note(order.record)
             end.opened(order, slot, now)
+            if has_ticket and order.side == records.RECEIVER:
+                end.share(order, now)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):

@@ -53,6 +53,8 @@ class LinkOrder(Struct, eq=False):
 
     is_ordinary: bool = False
     """Whether this is a stored order with one grant, which has met only the usual steps so far."""
+    is_shared: bool = False
+    """Whether a ticket or a herald has shown that the order may be acknowledged, safe or not."""
 
     # The order's pairs
     heralded: int = 0
@@ -184,6 +186,9 @@ class LinkOrder(Struct, eq=False):
     def deviate(self) -> None:
         """From now on, every part of the end reviews the order after each change."""
         self.is_ordinary = False
+
+    def share(self) -> None:
+        self.is_shared = True
 
     def fail(self, reason: Reason) -> None:
         """The lead calls this. The first reason stands, unless the record has a failure."""

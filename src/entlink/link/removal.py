@@ -228,7 +228,7 @@ class Removal:
             trust = stages.Trust.RESTORED if end.book.lacks.is_restored else stages.Trust.RESTARTED
             if (distrusted := stages.distrusted(record, trust)) is not record:
                 replica.save(OrderOpened(distrusted))
-        if stages.may_abandon(order, is_safe=replica.is_safe(order)):
+        if stages.may_abandon(order, is_firm=replica.is_firm(order)):
             replica.save(Noted(order.name, Notes(abandoned=True)), urgent=True)
 
     def _speak_for_holder(self, order: LinkOrder, now: int) -> None:

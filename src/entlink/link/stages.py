@@ -33,9 +33,9 @@ OVERDUE_NS = 5 * SECOND
 
 class Stage(Enum):
     PROPOSED = auto()
-    """The lead has admitted the order, but one disk may lack it. It can still be refused."""
+    """The lead has admitted the order, but one end may lack it. It can still be refused."""
     ACKNOWLEDGED = auto()
-    """Both disks have the order, and the link makes its pairs."""
+    """Both ends have the order, both disks have it or its ticket, and the link makes its pairs."""
     SEALED = auto()
     """The order needs no more pairs. Only its holder knows whether they all came in time."""
     FAILED = auto()
@@ -201,13 +201,13 @@ def is_past_knowing(order: LinkOrder) -> bool:
     return trust_in(order.record) is Trust.RESTORED and not is_complete(order)
 
 
-def may_abandon(order: LinkOrder, *, is_safe: bool) -> bool:
+def may_abandon(order: LinkOrder, *, is_firm: bool) -> bool:
     """Whether one end of a removed link may fail the order without its peer.
 
     It may unless the holder can have been told `complete`. The requester's end says that only of
-    a safe seal, and the receiver's end no longer passes its acknowledgements on.
+    a firm seal, and the receiver's end no longer passes its acknowledgements on.
     """
-    may_be_told = is_complete(order) and (is_safe or order.side == RECEIVER)
+    may_be_told = is_complete(order) and (is_firm or order.side == RECEIVER)
     return not (order.record.failure or may_be_told)
 
 

@@ -3,7 +3,7 @@
 Nearly every order is *ordinary*: it is stored, has one grant, and is fulfilled without a hitch.
 Each of its steps concerns one or two parts of the end, and the handler here calls just those.
 
-    the order is safe       announce it to its client, and arm its grant
+    the order is shared     announce it to its client, and arm its grant
     a client has all pairs  say `complete` to the holder, and stop the order's timer
     the verdict is safe     tell both clients, and archive the order
 
@@ -15,11 +15,11 @@ from functools import partial
 from entlink.link import recovery
 from entlink.link.end import End
 from entlink.link.history.entries import Removed
-from entlink.link.history.replica import LATER
+from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.model.slot import HANDOVER_LIMIT_NS
-from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary, Synced
+from entlink.wire.peer_messages import ArchiveBacklog, Merged, Shared, Summary, Synced, WantSync
 from entlink.wire.records import (
     RECEIVER,
     Accepted,
@@ -44,7 +44,10 @@ class Steps:
             Synced: self._on_synced,
             Acked: self._on_acked,
             Decided: self._on_decided,
-            **dict.fromkeys((Accepted, OrderArchived, Noted), self._on_news),
+            Accepted: self._on_accepted,
+            Shared: self._on_shared,
+            WantSync: lambda *_: self._replica.make_safe(is_urgent=True),
+            **dict.fromkeys((OrderArchived, Noted), self._on_news),
             **dict.fromkeys((Summary, ArchiveBacklog, Merged), catch_up),
         }
 
@@ -53,20 +56,15 @@ class Steps:
 
         A lead that receives an order arms it now, which saves a trip. The station also needs the
         follower's arm, which comes only once the order is safe and can no longer be refused.
-        But the pairs must wait for the follower's word, so that may not lag far behind the herald.
         """
-        replica, queue = self._replica, self._end.grants.queue
-        replica.end_sync()
+        end = self._end
+        end.replica.end_sync()
         self._take_safe_facts(now)
-        if queue and self._end.leads and replica.with_sync() is LATER:
-            lag_ns = self._end.peer.usual_rtt_ns - 2 * self._end.hardware.station.usual_rtt_ns
-            for stamp in replica.on_own_disk():
-                queued = queue.get(stamp)
-                if queued and lag_ns < queued.slot.recipe.margin_ns:
-                    order = queued.order
-                    is_whole = len(queued.grant.bells) == order.record.ticket.terms.pairs
-                    if is_whole and not order.standing and order.side == RECEIVER:
-                        self._arm(stamp, now)
+        for stamp in end.replica.on_own_disk() if end.grants.queue and end.leads else ():
+            if (queued := end.grants.queue.get(stamp)) and (order := queued.order).side == RECEIVER:
+                is_whole = len(queued.grant.bells) == order.record.ticket.terms.pairs
+                if is_whole and not order.standing:
+                    end.want_arm(stamp, now)
 
     def acknowledged(self, order: LinkOrder, now: int) -> None:
         """The record has a new acknowledgement, of either application."""
@@ -86,6 +84,22 @@ class Steps:
     def _on_news(self, fact: Fact, now: int) -> None:
         if (order := self._replica.receive(fact)) and not order.is_ordinary:
             self._end.changed(order, now)
+
+    def _on_accepted(self, accepted: Accepted, now: int) -> None:
+        """From the follower, this is also its word that it has an order on a ticket."""
+        if order := self._replica.receive(accepted):
+            self._share(order, now)
+
+    def _on_shared(self, shared: Shared, now: int) -> None:
+        if order := self._end.book.open.get(shared.name):
+            self._share(order, now)
+
+    def _share(self, order: LinkOrder, now: int) -> None:
+        end = self._end
+        if order.record.book and end.replica.state is SERVING:
+            end.share(order, now)
+        if not order.is_ordinary:
+            end.changed(order, now)
 
     def _on_acked(self, acked: Acked, now: int) -> None:
         if order := self._replica.receive(acked):
@@ -134,23 +148,18 @@ class Steps:
                 if not order.is_ordinary:
                     end.changed(order, now)
                 elif stamp:
-                    end.applications.announce(order, now)
+                    if not order.is_shared:
+                        end.applications.announce(order, now)
                 elif type(fact) is Decided and fact.verdict.state == "fulfilled":
                     end.applications.fulfilled(order)
                     end.role.advance(order, now)
                 else:
                     end.changed(order, now)
             if stamp in end.grants.queue:
-                self._arm(stamp, now)
+                end.want_arm(stamp, now)
         if end.coverage.unsafe:
             end.coverage.take_safe()
         if replica.awaits_peer:
             end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, now)
         if end.epoch_is_due:
             end.role.new_condition(now)
-
-    def _arm(self, stamp: int, now: int) -> None:
-        end = self._end
-        if not (end.grants.queue[stamp].armed or stamp in end.to_arm):
-            end.to_arm.append(stamp)
-            end.host.line.unarmed.setdefault(end, now)

@@ -111,6 +111,16 @@ class Synced(Struct, frozen=True, array_like=True, tag=33):
     received: int
 
 
+class WantSync(Struct, frozen=True, array_like=True, tag=37):
+    """The sender waits for both disks to have the orders on tickets."""
+
+
+class Shared(Struct, frozen=True, array_like=True, tag=38):
+    """The follower has its own client's order on a ticket. Of any other it says `Accepted`."""
+
+    name: str
+
+
 class DiskState(Struct, frozen=True, array_like=True, tag=34):
     """The state of the sender's disk, whenever it changes. A session starts with the default."""
 
@@ -407,6 +417,8 @@ PeerMessage = (
     | RecallName
     | Recalled
     | Synced
+    | WantSync
+    | Shared
     | DiskState
     | QubitsHeld
     | Echo

@@ -10,6 +10,7 @@ from bisect import bisect_left
 from dataclasses import dataclass
 from zlib import crc32
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, SetTimer, Streams
@@ -35,8 +36,7 @@ _REMEMBERED_ROUNDS = 2
 """A fenced grant is kept for so many rounds of housekeeping, by when its halves are reset."""
 
 
-@dataclass(slots=True)
-class _Queued:
+class _Queued(Struct):
     order: LinkOrder
     grant: Grant
     slot: Slot

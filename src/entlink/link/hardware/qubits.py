@@ -7,7 +7,8 @@ A short hold usually ends long before the halves' first timers do, and then need
 """
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+
+from msgspec import Struct, field
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.commands import Commands
@@ -31,8 +32,7 @@ _LEAST_UNKEPT_NS = 10 * MS
 """Without a `Keep`, halves must outlast their hold by this much, as the node may run late."""
 
 
-@dataclass(slots=True, eq=False)
-class Hold:
+class Hold(Struct, eq=False):
     """This end's halves of one herald."""
 
     order: LinkOrder

@@ -2,6 +2,9 @@
 
     down -> catching up -> serving
 
+An order is *shared* once its opening is safe, or it has a ticket and both memories have it. It is
+*firm* if it is safe, or shared with no later decision. Its own clients wait for no more than that.
+
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 The end of a removed link can also serve alone, and then needs only its own disk.
 """
@@ -25,7 +28,7 @@ from entlink.link.stages import Stage, stage_of
 from entlink.model.delays import Samples
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.peer_messages import Synced
+from entlink.wire.peer_messages import Synced, WantSync
 from entlink.wire.records import (
     STAMP_BITS,
     Accepted,
@@ -92,7 +95,7 @@ class Replica:
         self.state = DOWN
         self.safe_stamp = 0
         """Every decision of the lead's up to this one is safe."""
-        self.shared_stamp = 0
+        self.paired_stamp = 0
         """As `safe_stamp`, but without what only this end's disk has made safe."""
         self.catch_up: CatchUp | None = None
         self.caught_up = False
@@ -151,8 +154,16 @@ class Replica:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
 
+    def is_shared(self, order: LinkOrder) -> bool:
+        return order.is_shared or order.record.opened <= self.safe_stamp
+
+    def is_firm(self, order: LinkOrder) -> bool:
+        revision = order.record.revision
+        return revision <= self.safe_stamp or (order.is_shared and revision == order.record.opened)
+
     def stage(self, order: LinkOrder) -> Stage:
-        return stage_of(order.record, self.safe_stamp, is_open=order.name in self.book.open)
+        safe_stamp = NEVER if order.is_shared else self.safe_stamp
+        return stage_of(order.record, safe_stamp, is_open=order.name in self.book.open)
 
     def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
         """The verdict that applications may be told. An archived order's is always safe."""
@@ -257,6 +268,15 @@ class Replica:
             if self.book.link in self._log.links:
                 self._log.want_sync(is_urgent=is_urgent)
 
+    def hasten(self) -> None:
+        """Have both disks sync the orders on tickets, which would wait for their verdicts."""
+        for facts in self._own, self._received:
+            if facts.unsafe and facts.awaited < (count := facts.unsafe[-1][0]):
+                facts.awaited = count
+                self.awaits_peer |= facts.there < count
+                self.make_safe(is_urgent=True)
+                self._channel.send(WantSync())
+
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
 
@@ -297,7 +317,7 @@ class Replica:
                 if stamp:
                     self.safe_stamp = stamp
                     if not self.is_alone:
-                        self.shared_stamp = stamp
+                        self.paired_stamp = stamp
                 if type(fact) is Decided:
                     if (others := syncing.pop(fact.name) - 1) > 0:
                         syncing[fact.name] = others
@@ -348,5 +368,7 @@ class Replica:
         elif not isinstance(fact, Noted | TicketFact):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
+        if type(fact) is OrderOpened and fact.record.book:
+            return False  # Its ticket is on both disks.
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return True

@@ -28,7 +28,7 @@ from entlink.policy import limits, starts
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
-from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Seat, Ticket
+from entlink.wire.records import REQUESTER, STAMP_BITS, Epoch, OrderOpened, Record, Seat, Ticket
 from entlink.wire.station_messages import Herald
 from entlink.wire.usage import HOUR_MS
 
@@ -223,7 +223,7 @@ class Admissions:
                 reason = Reason.ID_IN_USE
             elif (
                 len(book.open) >= MAX_OPEN_PER_LINK
-                or book.open_by_flow[flow] >= MAX_OPEN_PER_APPLICATION
+                or book.open_by_flow.get(flow, 0) >= MAX_OPEN_PER_APPLICATION
             ):
                 reason = Reason.TOO_MANY_ORDERS
             elif reason is None and (quote := self._backlogs.objection(ticket, now)):
@@ -289,26 +289,26 @@ class Admissions:
     def _admit(
         self, request: Request, holder: str, job: Job, chance: float, link_now: int, now: int
     ) -> None:
-        """The order's record is its answer. It leaves at once, so that both disks work together."""
+        """The order's record is its answer. On a ticket, the lead arms it at once."""
         end, ticket = self._end, request.ticket
         self.reservations.lapse_vacated()
-        end.tickets.use(request, 0, now)
-        is_stored = ticket.terms.mode == "keep"
-        if is_stored and (planned := self.policy.grant(job, link_now))[0]:
-            grant, slot = self._epochs.grant(0, planned[0]), planned[1]
+        planned = self.policy.grant(job, link_now) if ticket.terms.mode == "keep" else None
+        used = end.tickets.use(request, planned[0] if planned else 0, now)
+        if planned and planned[0]:
+            grant, slot = self._epochs.grant(0, planned[0], used and used[1:]), planned[1]
             stamp = grant.stamp
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
         seat = Seat(0, holder, request.lifeline)
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
-        record.run = end.hardware.station.run_name
+        record.run, record.book = end.hardware.station.run_name, used[0] if used else 0
         record.clock, record.reservation = request.clock, job.reservation
         record.admitted_ms = end.calendar.time_ms(link_now, now)
         record.submitted, record.hour = request.submitted, record.admitted_ms // HOUR_MS
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)
-        pace = end.replica.with_sync(request.deadline - link_now)
+        pace = Pace.TWICE if used else end.replica.with_sync(request.deadline - link_now)
         order = end.replica.publish(known, pace, Serve(known, slot) if slot else None)
         assert order is not None
         self.reservations.admitted(order, job, link_now)
@@ -317,6 +317,10 @@ class Admissions:
         order.far.expect_reader()
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)
+        if used:
+            end.want_arm(stamp, now)
+            if order.side == REQUESTER:
+                end.watch.expect_answer(order.name, now)
 
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """Give the policy's answer. A slow application may have had a part in any refusal."""
@@ -351,7 +355,7 @@ class Admissions:
         end.applications.answered(ticket.name, quote, now)
 
     def _job(self, ticket: Ticket, deadline: int, now: int, stands_for: int = 1) -> Job:
-        delays = self.timings.delays(ticket, now)
+        delays = self.timings.delays(ticket, now, has_ticket=self._end.tickets.covers(ticket))
         terms = limits.to_judge(ticket.terms)
         placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
         late_ns = self._end.clock.at_least(now) - placed

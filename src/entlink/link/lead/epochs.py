@@ -110,6 +110,7 @@ class Epochs:
         )
         if not (end.epoch_is_due and catch_up and catch_up.done):
             return
+        end.replica.hasten()
         if self.current and (end.replica.awaits_peer or self._is_winding_down or not self.active):
             return
         end.epoch_is_due = self._is_rest_due = False
@@ -149,11 +150,12 @@ class Epochs:
         self._stamp += 1
         return self._stamp
 
-    def grant(self, position: int, count: int) -> Grant:
-        epoch, seq = self.current, self._set_aside(count)
+    def grant(self, position: int, count: int, block: tuple[int, bytes] | None = None) -> Grant:
+        """A ticket's `block` has the number of its first pair, and the labels."""
+        epoch, run = self.current, self._end.hardware.station.run_name
         assert epoch is not None
-        run = self._end.hardware.station.run_name
-        bells = self._random.randbytes(count).translate(LABELS)
+        seq, bells = block or (self._set_aside(count), self._random.randbytes(count))
+        bells = bells.translate(LABELS)
         return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, run)
 
     def _set_aside(self, pairs: int) -> int:

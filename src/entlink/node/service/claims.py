@@ -127,7 +127,7 @@ class Claims:
             holding &= not stages.is_past_knowing(order)
             is_over = record.ended or order.name not in self._end.book.open
             is_decided = outcome(self._end, order)[0] != "running"
-            if not (holding or is_over) or not replica.is_safe(order):
+            if not (holding or is_over) or not replica.is_firm(order):
                 return
             if (
                 holding

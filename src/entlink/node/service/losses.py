@@ -86,7 +86,7 @@ def void_through(end: End, order: LinkOrder, *, is_last_chance: bool) -> None:
     record, side, start = order.record, order.side, order.cursor.through
     if record.committed <= max(start, record.notes.voided_through[side]):
         return
-    if _is_whole(record) or not end.replica.is_safe(order):
+    if _is_whole(record) or not end.replica.is_firm(order):
         return
     doubt = _perhaps_sent(order, start, record.committed)
     if (

@@ -1,8 +1,8 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
 from collections import Counter
-from dataclasses import dataclass
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.link import troubles
@@ -29,8 +29,7 @@ _STALE_CLOCK_NS = SECOND
 """In this time, drift can put the bound on the link's clock out by 0.4 ms."""
 
 
-@dataclass(slots=True)
-class _Asked:
+class _Asked(Struct):
     request: Request
     connection: ClientConnection | None
     """This is None once the client has been refused for want of an answer."""
@@ -74,19 +73,20 @@ class Placing:
         end, ticket = self._end, request.ticket
         asked = _Asked(request, connection, ref, deadline, end.config.removals, unchecked)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
+        count = self._by_flow.get(flow, 0)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
         elif earlier and not (earlier.connection and _is_retry(request, earlier.request)):
             # The first request's fate is not yet known, and this one may be made again.
             connection.send(Refused(ticket.name, earlier.refusal))
         elif not earlier and (
-            len(self.asked) >= MAX_OPEN_PER_LINK or self._by_flow[flow] >= MAX_OPEN_PER_APPLICATION
+            len(self.asked) >= MAX_OPEN_PER_LINK or count >= MAX_OPEN_PER_APPLICATION
         ):
             self._tell(asked, refusal(Reason.TOO_MANY_ORDERS), now)
         else:
             end.alarms[self._give_up, ticket.name] = now + _patience_ns(request)
             self.asked[ticket.name] = asked
-            self._by_flow[flow] += not earlier
+            self._by_flow[flow] = count + (not earlier)
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line, asked.removals = earlier.is_in_line, earlier.removals
@@ -210,21 +210,25 @@ class Placing:
             self._readers.open(order, connection)
 
     def acknowledged(self, order: LinkOrder, now: int) -> None:
-        """Once the order is safe, pairs may be made for it, and it can no longer be refused."""
+        """Once the order is shared, pairs may be made for it, and it can no longer be refused."""
         end = self._end
-        if order.name in self.asked and order.record.opened <= end.replica.safe_stamp:
+        if order.name in self.asked and end.replica.is_shared(order):
             self._close(order.name)
             if not (end.leads or order.stored):  # A stored order waits for this end to arm.
                 end.role.tell(Attendance(order.name, order.attended), now)
 
     def _give_up(self, name: str, now: int) -> None:
-        asked = self.asked[name]
+        """A lead that has armed an order cannot refuse it, as the receiver may have its pairs."""
+        asked, order = self.asked[name], self._end.book.open.get(name)
+        if order and order.record.book and self._end.leads:
+            self._close(name)
+            return
         asked.refusal = self._why_unanswered(asked.request.ticket.terms, now)
         self._tell(asked, asked.refusal, now, final=False)
         asked.connection = None
         if asked.ref is not None:
             self._close(name)
-        elif order := self._end.book.open.get(name):
+        elif order:
             self.admitted(order, now)
             self._readers.detach(order, now)
         self._parking.retry(self._end, name, now)
@@ -260,7 +264,7 @@ class Placing:
 def _patience_ns(request: Request) -> int:
     if request.holder is None:
         return ANSWER_PATIENCE_NS
-    return min(ANSWER_PATIENCE_NS, 3 * request.ticket.terms.deadline_ns // 4)
+    return min(ANSWER_PATIENCE_NS, int(request.ticket.terms.deadline_ms * MS) * 3 // 4)
 
 
 def _is_retry(request: Request, earlier: Request) -> bool:

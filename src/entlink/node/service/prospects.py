@@ -5,7 +5,6 @@ from entlink.link.end import End
 from entlink.link.order import LinkOrder
 from entlink.model.orders import Reason
 from entlink.model.refusals import GIVEN_UP
-from entlink.wire.records import Record
 
 
 def is_called_off(end: End, order: LinkOrder) -> bool:
@@ -25,11 +24,18 @@ def why_given_up(order: LinkOrder) -> Reason | None:
     return order.record.failure if order.record.failure in GIVEN_UP else None
 
 
-def is_accepted(record: Record) -> bool:
-    """A lost disk can take the acceptance with it. A stored pair that was surely made shows it."""
+def is_accepted(order: LinkOrder) -> bool:
+    """The acceptance can be late, or lost with a disk. A stored pair that was made shows it."""
+    record = order.record
     if record.receiver_bases is not None:
         return True
-    return record.ticket.terms.mode == "keep" and any(not c.in_doubt for c in record.commits)
+    return order.stored and (order.is_shared or any(not c.in_doubt for c in record.commits))
+
+
+def may_be_served(order: LinkOrder) -> bool:
+    """Whether the receiver may have pairs. A lead arms a ticket without its peer's word."""
+    record = order.record
+    return bool(record.committed or (record.book and record.grant and not why_given_up(order)))
 
 
 def reason_to_give_up(order: LinkOrder) -> Reason | None:

@@ -21,6 +21,7 @@ from entlink.node.service import handover, losses, statements
 from entlink.node.service.prospects import (
     is_accepted,
     is_called_off,
+    may_be_served,
     reason_to_give_up,
     why_given_up,
 )
@@ -200,9 +201,7 @@ class Readers(metaclass=Slotted):
                 self._lags.taken(order.app, at - hold.since, at, in_time=False)
 
     def announce(self, order: LinkOrder, now: int) -> None:
-        if (reader := self._readers[order.name]).unsent:  # A herald has overtaken the peer's word.
-            self._end.changed(order, now)
-        elif not reader.announced:
+        if not (reader := self._readers[order.name]).announced:
             self._announce(order, reader, now)
 
     def sealed(self, order: LinkOrder) -> None:
@@ -229,7 +228,8 @@ class Readers(metaclass=Slotted):
         record, is_open = order.record, order.name in self._end.book.open
         if record.holder.earlier and self._dismiss_if_replaced(order, reader, now):
             return
-        if record.ended if order.standing else order.cursor.through >= record.ticket.terms.pairs:
+        through = record.cursors[order.side].through
+        if record.ended if order.standing else through >= record.ticket.terms.pairs:
             reader.connection.incoming.discard(order.name)  # Its end waits only for the requester.
         if reader.announced or self._announce(order, reader, now):
             if order.standing and not reader.has_period:
@@ -244,9 +244,9 @@ class Readers(metaclass=Slotted):
                     or record.notes.voided_through[far]
                 ):
                     self._send_void(order, reader)
-                if reader.sent > order.cursor.through and is_called_off(self._end, order):
+                if reader.sent > through and is_called_off(self._end, order):
                     self.urge(order, expired=True)
-                if record.ended and not reader.concluded and self._end.replica.is_safe(order):
+                if record.ended and not reader.concluded and self._end.replica.is_firm(order):
                     self._conclude(order, reader)
             if record.verdict:
                 more = is_open and not losses.is_fulfilled_as_recorded(record)
@@ -299,20 +299,21 @@ class Readers(metaclass=Slotted):
         return news.state == "running"
 
     def _announce(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
-        """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
+        """Acknowledge or offer an order that is shared and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection
-        if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
+        if not (replica.is_shared(order) and replica.is_safely_settled(order)):
             return False
         given_up = (order.side == REQUESTER and why_given_up(order)) or None
-        if replica.is_alone and order.side == REQUESTER and record.opened > replica.shared_stamp:
+        is_unpaired = replica.is_alone and record.opened > replica.paired_stamp
+        if is_unpaired and order.side == REQUESTER and not order.is_shared:
             given_up = given_up or Reason.NO_SUCH_LINK  # The other disk may never have had it.
-        if given_up or not is_accepted(record):  # The client may have missed that refusal.
+        if given_up or not is_accepted(order):  # The client may have missed that refusal.
             order.deviate()
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
                 self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
                 return False
-            if record.committed or (record.both_ends_restarted and not given_up):
+            if may_be_served(order) or (record.both_ends_restarted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.
                 return True
             failure = given_up or record.failure  # Its periods may just have run out.
@@ -345,7 +346,7 @@ class Readers(metaclass=Slotted):
         """A restart may have undone the receiver's refusal, so this end fails the order."""
         reader, record = self._readers.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
-        if is_unanswered and not (record.ended or is_accepted(record)):
+        if is_unanswered and not (record.ended or is_accepted(order)):
             self._end.cancel(order, troubles.of_link(self._end, now) or Reason.NOT_ACCEPTING, now)
 
     def _refuse(
@@ -403,7 +404,7 @@ class Readers(metaclass=Slotted):
         known = order.heralded
         if (
             known < order.record.committed
-            and end.replica.is_safe(order)
+            and end.replica.is_firm(order)
             and order not in end.grants
         ):
             known = order.record.committed

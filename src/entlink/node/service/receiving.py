@@ -48,7 +48,7 @@ class Receiving:
         return Reason.CATCHING_UP if is_awaited and is_known else reason
 
     def admitted(self, order: LinkOrder, now: int) -> None:
-        """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
+        """Accept a new order for its receiver, or have it failed."""
         receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms, now)
         if self._end.host.draining:  # The lead did not know yet.
             self._end.cancel(order, Reason.DRAINING, now)
@@ -57,7 +57,8 @@ class Receiving:
         elif not self._end.leads and not self._has_time(order.record.ticket, now):
             self._end.cancel(order, Reason.OVERLOADED, now)
         else:
-            self._accept(order, receiver, Pace.LATER)
+            is_awaited = order.record.book and not self._end.leads
+            self._accept(order, receiver, Pace.TWICE if is_awaited else Pace.LATER)
             self._readers.open(order, receiver)
 
     def _has_time(self, ticket: Ticket, now: int) -> bool:

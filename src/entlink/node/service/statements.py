@@ -162,6 +162,8 @@ def _heard_of(order: LinkOrder, safe_stamp: int) -> int:
         if record.notes.abandoned and order.witnessed_from >= record.granted:
             return record.granted  # An earlier process served it, and nobody can say how far.
         return max(record.committed, order.heralded)
+    if order.is_shared:
+        safe_stamp = max(safe_stamp, record.opened)
     unsafe = (commit.position for commit in record.commits if commit.stamp > safe_stamp)
     return max(min(unsafe, default=record.committed), min(order.witnessed_from, record.committed))
 

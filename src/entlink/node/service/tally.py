@@ -173,7 +173,7 @@ class Tally:
                 self._totals.refused(self._link, *again).count += orders - 1
 
     def refusal_of(self, name: str) -> Refusal | None:
-        refusals = self._refusals.get(flow_of(name))
+        refusals = self._refusals.get(name.rpartition("/")[0])
         return refusals.get(name) if refusals else None
 
     def list_latest(self, series: SetbackSeries, now: int, *, each: bool) -> list[NotedSetback]:

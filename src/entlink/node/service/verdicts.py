@@ -133,7 +133,7 @@ class Verdicts:
     def speak_for_reading_heir(self, order: LinkOrder, now: int) -> None:
         """The order's reader could not take over from the lost holder, and awaits the outcome."""
         reader = self._readers.connection_of(order)
-        is_heir = reader and reader.client != order.holder and self._end.replica.is_safe(order)
+        is_heir = reader and reader.client != order.holder and self._end.replica.is_firm(order)
         if not (is_heir and _awaits_verdict(order)):
             return
         if order.record.failure:  # Housekeeping may have yet to look for the proof.

@@ -45,6 +45,7 @@ class DiskWaits:
             answer(done, now)
             return
         order.deviate()
+        self._end.replica.hasten()
         wait = _Wait(order.name, connection, is_done, answer, now + PATIENCE_NS)
         self.by_order.setdefault(order.name, []).append(wait)
         insort(self._by_age, wait, key=lambda each: each.until)
