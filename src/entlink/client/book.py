@@ -105,8 +105,14 @@ class OrderBook:
             if is_recent and (order.may_be_voided or not is_fulfilled):
                 yield order
 
+    def new(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
+        """An order that is not yet in the book."""
+        self._last_claim += 1
+        stream = (SetStream if kind is StandingOrder else PairStream)(is_requester, self._owner)
+        return kind(name, peer, is_requester, stream, self._clock, self._out, self._last_claim)
+
     def add(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
-        order = self._new(name, peer, is_requester, kind)
+        order = self.new(name, peer, is_requester, kind)
         if self.leavings:
             self.leavings.pop(name, None)
         if name in self.known:
@@ -146,7 +152,7 @@ class OrderBook:
         if past is None or (past.opened != opened and past.submitted_ns is None):
             return None
         is_own = name.startswith(f"{self._owner}/")
-        order = self.known[name] = self._new(name, past.peer, is_own, kind_of(past.terms))
+        order = self.known[name] = self.new(name, past.peer, is_own, kind_of(past.terms))
         order.restore(past)
         self._finish(order)
         return order
@@ -195,11 +201,6 @@ class OrderBook:
             self._stop_timer(order)
             yield order
             self.set_timers()
-
-    def _new(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
-        self._last_claim += 1
-        stream = (SetStream if kind is StandingOrder else PairStream)(is_requester, self._owner)
-        return kind(name, peer, is_requester, stream, self._clock, self._out, self._last_claim)
 
     def _awaits_status(self, order: LiveOrder) -> bool:
         is_asking = order.awaits is AWAITS_STATUS and order.stage is ENDED

@@ -97,15 +97,14 @@ class Session(Conversation):
         request = check_order(request)
         if id is not None:
             self._ensure_unused(self._own_prefix + id)
-        quote = self._holdback.objection(request, may_repeat) if peer in self._holdback else None
-        if id is None:  # A lane numbers only the orders that are sent.
-            lanes = self.lanes
-            request.id = lanes.made_up_id() if quote else lanes.next_id(peer, receiver, terms)
-        order = self._open(self._own_prefix + request.id, peer, True, kind_of(terms))
-        if quote:
+        if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
+            request.id = id or self.lanes.made_up_id()  # A lane numbers only what is sent.
+            order = self._orders.new(self._own_prefix + request.id, peer, True, kind_of(terms))
             order.withhold(request, quote, now)
-        else:
-            order.place(request, may_repeat=may_repeat)
+            return order
+        request.id = id or self.lanes.next_id(peer, receiver, terms)
+        order = self._open(self._own_prefix + request.id, peer, True, kind_of(terms))
+        order.place(request, may_repeat=may_repeat)
         self._orders.review(order)
         return order
 

@@ -43,6 +43,8 @@ LATENESS_STEP_NS = 50 * US
 MAX_AHEAD_NS = 120 * US
 AHEAD_STEP_NS = 2 * US
 """Waking up and preparing a release take time, so they start about that long before it is due."""
+WITHHELD_PER_PASS = 4
+"""Orders that the library refuses by itself cost less than a pass of the loop."""
 RECORDS_PER_BATCH = 200
 """A kill takes the records that are held, which are no older than the last report."""
 
@@ -249,11 +251,16 @@ class _Generator:
                 now = now_ns()
                 self._release_late[(now - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
-        if due and due[-1][0] <= now:
+        for _ in range(WITHHELD_PER_PASS):
+            if not due or due[-1][0] > now:
+                break
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
-            application.player.submit(row, order)
+            is_withheld = application.player.submit(row, order)
             application.connection.flush()
+            if not is_withheld:
+                break
+            now = now_ns()
         if now >= self._loose_timers.earliest:
             self._loose_timers.ring_overdue(now)
         is_wary = now < self._freezes.thawed_at + WARY_NS

@@ -84,7 +84,8 @@ class Player:
         """Where a successor would carry on with the measured and standing orders."""
         return [order.cursor for order in self._streams.values()]
 
-    def submit(self, row: int, order: Order) -> None:
+    def submit(self, row: int, order: Order) -> bool:
+        """Returns whether the library has refused it at once, with no word to the node."""
         terms, asked = _known(order.terms)
         now, node, app, peer = self._clock(), self._node, self._app, order.peer
         placed = self._session.place(peer, app, terms, now, id=str(row) if order.own_id else None)
@@ -103,8 +104,9 @@ class Player:
                 deadline_at and self._true_time(deadline_at),
             )
         )
-        if placed.is_resumable:
+        if placed.is_resumable and not placed.is_over:
             self.save_records()
+        return placed.is_over
 
     def advance(self) -> None:
         """Release the qubits that have been held for long enough."""
@@ -237,8 +239,7 @@ class Player:
         self._streams[order.name] = order
 
     def _close(self, order: ClientOrder, state: str) -> None:
-        if order.is_resumable:
-            self._streams.pop(order.name, None)
+        if self._streams and self._streams.pop(order.name, None):
             self.save_records()
         if self._open.pop(order.name, None):
             self.tally["open"] -= 1
