@@ -39,6 +39,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Named states for the client's order](client-stages.md)
 - [A leaner client, at both sides of the socket](lean-client.md)
 - [What wakes an application, and what that costs](client-wake-ups.md)
+- [What an order costs its applications](applications-cost.md)
+- [A client's lanes of tickets](lanes.md)
 - [Voids in doubt, and handing in](voids-in-doubt.md)
 - [When a node may say that an order does not exist](absent-orders.md)
 - [What a node says of an order that is overdue](overdue-orders.md)
