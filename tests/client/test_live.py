@@ -10,9 +10,7 @@ import pytest
 import entlink
 from entlink import AsyncClient, Client, Terms
 from entlink.client import events
-from entlink.model.refusals import too_busy
 from entlink.model.time import NEVER
-from entlink.wire import client_messages as wire
 
 KEEP = {"pairs": 4, "min_fidelity": 0.9, "deadline_ms": 20_000, "together": True, "hold_ms": 5000}
 MEASURE = {"pairs": 1500, "min_fidelity": 0.9, "deadline_ms": 120_000}
@@ -74,8 +72,7 @@ def test_a_caller_that_retries_a_standing_refusal_lets_its_other_tasks_run(clust
     async def main():
         async with AsyncClient(cluster.credential("a", "alice")) as alice:
             await alice.links()
-            standing = wire.Refused("", too_busy(0), stands_ms=2000)
-            alice.session._holdback.note("b", standing, NEVER // 2)
+            alice.session._holdback.note("b", 2000, NEVER // 2)
             other = asyncio.ensure_future(asyncio.sleep(0))
             for _ in range(5):
                 with pytest.raises(entlink.Refused) as refused:

@@ -239,7 +239,7 @@ class Player:
         self._streams[order.name] = order
 
     def _close(self, order: ClientOrder, state: str) -> None:
-        if self._streams and self._streams.pop(order.name, None):
+        if order.is_resumable and self._streams.pop(order.name, None) is not None:
             self.save_records()
         if self._open.pop(order.name, None):
             self.tally["open"] -= 1
