@@ -1,5 +1,8 @@
 """A node does no more disk work than it must, and none of it in large lumps."""
 
+import pytest
+from msgspec.structs import replace
+
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history.book import Book
 from entlink.link.history.log import SharedLog
@@ -7,10 +10,12 @@ from entlink.link.load import Load
 from entlink.model.limits import CHECKPOINT_NS, LAZY_SYNC_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.storage.archive import Archive
+from entlink.storage.jobs import Chore
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 from entlink.wire import client_messages as wire
 from entlink.wire import records
+from tests.support.ledgers import begin_checkpoint
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 
 
@@ -18,7 +23,7 @@ def checkpoint(log, entries):
     log.checkpoint(entries.copy, 0)
     while job := log.begin_job(0):
         job()
-        log.end_sync(None, 0)
+        (log.end_chore if type(job) is Chore else log.end_sync)(None, 0)
 
 
 def test_a_busy_node_makes_no_sync_that_nobody_waits_for():
@@ -94,3 +99,37 @@ def test_a_node_answers_while_it_checkpoints_on_a_slow_disk():
         assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "fulfilled"
         assert cluster.now_s - asked_s < 0.02
         cluster.run(0.03)
+
+
+def with_an_order_to_archive():
+    cluster = Cluster([link()], seed=1)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+    cluster.run(5)
+    return cluster
+
+
+@pytest.mark.parametrize("after_ms", range(5, 130, 10))
+def test_an_order_waits_for_only_that_flush_of_a_checkpoint_which_writes_the_log(after_ms):
+    """Each takes 40 ms. The first and the last are chores."""
+    cluster = with_an_order_to_archive()
+    cluster.inject("disk_slow", "a", for_s=60, value=40)
+    begin_checkpoint(cluster, "a")
+    cluster.run(after_ms / 1000)
+    order = cluster.app("a").order("b", replace(ONE_PAIR, deadline_ms=5000))
+    wait_ms = 40 + (80 - after_ms) * (40 < after_ms < 80)
+    cluster.run((wait_ms + 5) / 1000)
+    assert order.opened
+
+
+def test_a_chore_that_never_ends_is_named_and_stops_the_log_from_growing():
+    cluster = with_an_order_to_archive()
+    process = cluster.nodes["a"]
+    process.slow_syncs_ns.append(20 * SECOND)
+    log = begin_checkpoint(cluster, "a")
+    cluster.run(0.01)
+    process.slow_syncs_ns.clear()
+    cluster.run(4)
+    assert "has not ended" in log.complaint
+    cluster.run(18)
+    assert not log.complaint
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]

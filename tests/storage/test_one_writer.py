@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from entlink.storage.interface import ArchivedOrder, DiskError
-from entlink.storage.jobs import attempt, next_job
+from entlink.storage.jobs import Chore, attempt, next_job
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 
@@ -15,7 +15,7 @@ def start(disk):
     return DiskLedger(disk, retention_s=3600)
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(200))
 def test_a_start_finds_all_that_was_synced_whatever_came_during_the_jobs(seed, caplog):
     rng, disk, records = Random(seed), MemoryDisk(), []
     ledger, synced = start(disk), 0
@@ -38,13 +38,23 @@ def test_a_start_finds_all_that_was_synced_whatever_came_during_the_jobs(seed, c
         return taken * succeeded
 
     def checkpoint():
+        """Syncs go on beside its chores, and each of its other jobs is a sync."""
+        nonlocal synced
         taken = []
         jobs = ledger.checkpoint_jobs(lambda: taken.append(len(records)) or records, 0)
         job = next_job(jobs)
         with suppress(DiskError):
             while job:
                 add()
-                job = next_job(jobs, attempt(job))
+                if type(job) is Chore:
+                    synced = max(synced, sync() if rng.random() < 0.7 else 0)
+                    error = attempt(job)
+                    synced = max(synced, sync() if rng.random() < 0.7 else 0)
+                elif not (error := attempt(job)):
+                    synced = max(synced, taken[-1])
+                if rng.random() < 0.05:
+                    return -1
+                job = next_job(jobs, error)
             return taken[-1]
         return 0
 
@@ -53,9 +63,11 @@ def test_a_start_finds_all_that_was_synced_whatever_came_during_the_jobs(seed, c
         for step in rng.choices((sync, checkpoint), (2, 1), k=4):
             add()
             if rng.random() < 0.3:
-                disk.fail_after(rng.randrange(2 if step is sync else 8), DiskError("I/O error"))
+                disk.fail_after(rng.randrange(2 if step is sync else 14), DiskError("I/O error"))
             synced = max(synced, saved := step())
             checkpointed = max(checkpointed, saved * (step is checkpoint))
+            if saved < 0:  # The node dies in the middle of a checkpoint.
+                break
         disk.fail_after(1 << 60)
         if rng.random() < 0.5:
             disk.crash(rng)

@@ -16,16 +16,22 @@ def finish(ledger, work):
     ledger.end_sync(True)
 
 
+def begin_checkpoint(cluster, node):
+    """Have a virtual node begin one now. Returns its log."""
+    process = cluster.nodes[node]
+    links = process.node.links
+    while links.log.is_writing or links.log._jobs:
+        cluster.run(0.0001)
+    links.log.checkpoint(links.snapshot, process.now())
+    process.post(lambda: None)
+    return links.log
+
+
 def checkpoint(cluster, node):
     """Have a virtual node make one now."""
-    process = cluster.nodes[node]
-    log = process.node.links.log
-    while log.is_writing:
+    log = begin_checkpoint(cluster, node)
+    while log._jobs:
         cluster.run(0.0001)
-    process.node.checkpoint(now := process.now())
-    while job := log.begin_job(now):
-        job()
-        log.end_sync(None, now)
 
 
 def flip_bits(paths, rng, bits):

@@ -4,7 +4,7 @@ After feeding it input, a host calls `advance`, sends the output's datagrams and
 rest in the order of its fields, and sleeps until there is more input or the time comes to wake.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
@@ -29,6 +29,7 @@ from entlink.node.programs.service import Programs
 from entlink.node.recording.service import RECORDERS
 from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
+from entlink.storage.jobs import Chore, Job
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
@@ -46,10 +47,8 @@ class Output(msgspec.Struct):
     writes: list[tuple[int, bytes]]
     datagrams: list[Datagram]
     closes: list[int]
-    sync: Callable[[], None] | None = None
-    """Run this, on any thread, and then call `synced`. It raises `DiskError`."""
-    checkpoint: bool = False
-    """Call `checkpoint`."""
+    job: Job | None = None
+    """Run this on any thread. Then call `did_chore` if it is a `Chore`, and otherwise `synced`."""
     more: bool = False
     """Call `advance` again."""
     wake_at: int = NEVER
@@ -177,9 +176,8 @@ class Node(metaclass=Slotted):
         """The host has run a sync on the node's own thread. That wait was not for a CPU."""
         self._timers_set_at = now
 
-    def checkpoint(self, now: int) -> None:
-        self.load.note_long_step(0, now)
-        self._log.checkpoint(self._links.snapshot, now)
+    def did_chore(self, error: DiskError | None, now: int) -> None:
+        self._log.end_chore(error, now)
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         if self._heralded:
@@ -324,18 +322,33 @@ class Node(metaclass=Slotted):
         if log.is_writing:
             if log.note_stall(now):
                 self._links.tell_condition(self._links, now)
-        elif job := log.begin_job(now):
-            output.sync, self._syncing = job, []
-        elif log.is_checkpoint_next(now):
-            output.checkpoint = self._is_quiet() or not log.put_off_checkpoint(now)
-            output.more = output.checkpoint
-        else:
-            self._syncing = [link for name in log.links if (link := self._links.get(name))]
-            for link in self._syncing:
-                link.end.replica.begin_sync()
-            output.sync = log.begin_sync(now)
+        elif not (log.has_next_job or log.is_checkpoint_next(now)):
+            self._tell_of_sync(log.links)
+            output.job = log.begin_sync(now)
             return NEVER
+        elif log.has_next_job or self._is_quiet() or not log.put_off_checkpoint(now):
+            output.more = True
+            if not (output.commands or output.datagrams or output.writes):  # Those go first.
+                output.job = self.next_job(now)
         return log.due_at(now)
+
+    def _tell_of_sync(self, links: Iterable[str]) -> None:
+        self._syncing = [link for name in links if (link := self._links.get(name))]
+        for link in self._syncing:
+            link.end.replica.begin_sync()
+
+    def next_job(self, now: int) -> Job | None:
+        """Begin a checkpoint, or go on with one."""
+        log = self._log
+        unsynced, had_trouble = log.links, log.trouble
+        if not log.has_next_job:
+            self.load.note_long_step(0, now)
+            log.checkpoint(self._links.snapshot, now)
+        if (job := log.begin_job(now)) and type(job) is not Chore:
+            self._tell_of_sync(unsynced)
+        if log.trouble != had_trouble:
+            self._links.tell_condition(self._links, now)
+        return job
 
     def _run_timers(self, now: int) -> None:
         links = self._links

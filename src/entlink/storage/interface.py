@@ -127,8 +127,9 @@ class Ledger(Protocol):
     ) -> Generator[Callable[[], None], None, None]:
         """Atomically replace the log with a `snapshot`, and erase the old one.
 
-        `storage/jobs.py` says how to run this. Between the jobs, do anything but begin a sync.
-        The snapshot stands for every record that was appended before it is taken.
+        `storage/jobs.py` says how to run this. Syncs can run beside a `Chore`, but must end
+        before the next job is asked for. Any other job is itself a sync: if it succeeds, every
+        record from before it was asked for is durable, as the snapshot stands for those.
 
         Everything filed so far becomes durable first. Entries filed more than the retention time
         ago, counting only time that the node has run, are forgotten. If it fails, it still frees

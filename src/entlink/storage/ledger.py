@@ -7,6 +7,7 @@ far the archive reaches, and writing it is the one atomic step, so the two alway
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -27,7 +28,7 @@ from entlink.storage.disk import (
 )
 from entlink.storage.index import NameIndex
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
-from entlink.storage.jobs import Job, Jobs, run
+from entlink.storage.jobs import Chore, Job, Jobs, run
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
 from entlink.storage.spool import ArchiveSpool
@@ -106,7 +107,7 @@ class DiskLedger(metaclass=Slotted):
         self._checkpoint_bytes = checkpoint_bytes
         self._unframed = bytearray()
         self._syncing = 0  # how many of those bytes
-        self._is_writing = self._is_log_damaged = self._has_synced = False
+        self._is_syncing = self._is_checkpointing = self._is_log_damaged = self._has_synced = False
         self._notes_reach = True
         self._unarchived: dict[str, dict[str, ArchivedOrder]] = {}  # by name and link
         self._carried: dict[
@@ -126,7 +127,7 @@ class DiskLedger(metaclass=Slotted):
 
     def close(self) -> None:
         """Release the disk. What was not written is lost, as in a kill."""
-        if self._has_synced and not self._is_writing:
+        if self._has_synced and not (self._is_syncing or self._is_checkpointing):
             self._logs.note_reach()
         self._disk.close()
 
@@ -152,8 +153,8 @@ class DiskLedger(metaclass=Slotted):
         self._unframed += LENGTH.pack(len(record)) + record
 
     def begin_sync(self) -> Job:
-        assert not self._is_writing
-        self._is_writing, self._syncing = True, len(self._unframed)
+        assert not self._is_syncing
+        self._is_syncing, self._syncing = True, len(self._unframed)
         if not self._syncing:
             return _nothing
         work = self._logs.prepare_frame(self._unframed, notes_reach=self._notes_reach)
@@ -161,7 +162,7 @@ class DiskLedger(metaclass=Slotted):
         return work
 
     def end_sync(self, succeeded: bool) -> None:
-        self._is_writing = False
+        self._is_syncing = False
         if succeeded and self._syncing:
             self._logs.current.advance()
             del self._unframed[: self._syncing]
@@ -201,7 +202,7 @@ class DiskLedger(metaclass=Slotted):
         self._count_time(now)
         self._archive.recheck()
         self._notes_reach = True
-        if not self._is_writing:
+        if not (self._is_syncing or self._is_checkpointing):
             self._check_files()
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
@@ -209,14 +210,14 @@ class DiskLedger(metaclass=Slotted):
         run(self.checkpoint_jobs(list(records).copy, now))
 
     def checkpoint_jobs(self, snapshot: Snapshot, now: int) -> Jobs:
-        assert not self._is_writing
+        assert not (self._is_syncing or self._is_checkpointing)
         self._count_time(now)
         self._check_files()
-        self._is_writing = True
+        self._is_checkpointing = True
         try:
             yield from self._checkpoint(snapshot)
         finally:
-            self._is_writing = False
+            self._is_checkpointing = False
 
     def file(self, entry: ArchivedOrder) -> None:
         self._unarchived.setdefault(entry.name, {})[entry.link] = entry
@@ -311,7 +312,7 @@ class DiskLedger(metaclass=Slotted):
                 while entries:
                     self._stop_waiting(entries.pop())
             yield from self._replace_log(snapshot)
-        except DiskError:
+        except DiskError as error:
             archive.forget(expiry_ns, NEVER)
             archive.keep_nothing()
             self._carried = {e: self._carried.get(e, self._running_ns) for e in entries}
@@ -319,13 +320,14 @@ class DiskLedger(metaclass=Slotted):
                 with suppress(DiskError):
                     yield from self._replace_log(snapshot)
             archive.drop_forgotten()
-            yield self._free_space
-            raise
+            yield partial(self._free_space, error)
 
-    def _free_space(self) -> None:
+    def _free_space(self, error: DiskError) -> None:
+        """It is no chore, as it shrinks the log. So it must fail, or it would count as a sync."""
         self._archive.tidy()
         with suppress(DiskError):
-            self._logs.erase_idle(spare_bytes=0)
+            self._logs.tidy(spare_bytes=0)
+        raise error
 
     def _stop_waiting(self, entry: ArchivedOrder) -> bool:
         """Returns whether the entry was waiting. A later one may have replaced it."""
@@ -352,6 +354,7 @@ class DiskLedger(metaclass=Slotted):
 
     def _replace_log(self, snapshot: Snapshot) -> Jobs:
         """Move to the next generation, which starts with the snapshot."""
+        assert not self._is_syncing
         logs, archive = self._logs, self._archive
         head = Head(self._running_ns, archive.extent, self.owner, self._waiting())
         records, covered = [msgpack.encode(head), *snapshot()], len(self._unframed)
@@ -360,6 +363,9 @@ class DiskLedger(metaclass=Slotted):
 
         def write() -> None:
             logs.advance(records)
+            logs.fit_current()
+
+        def tidy() -> None:
             logs.erase_idle()
             archive.tidy()
             with suppress(DiskError):
@@ -371,6 +377,7 @@ class DiskLedger(metaclass=Slotted):
             if logs.current is not old_log:
                 self._is_log_damaged = False
                 del self._unframed[:covered]
+        yield Chore(tidy)
 
     def _open_or_start_empty(self) -> list[bytes]:
         try:
@@ -395,7 +402,7 @@ class DiskLedger(metaclass=Slotted):
         head, records = read_checkpoint(self._disk, self._logs, self.owner, Head)
         self.owner, self._running_ns = self.owner or head.owner, head.running_ns
         with suppress(DiskError):  # A node can start on a full disk. Its syncs try this again.
-            self._logs.erase_idle()
+            self._logs.tidy()
         self._archive = Archive(self._disk, head.extent, head.running_ns)
         for entry in head.unarchived:
             self.file(entry)

@@ -83,16 +83,26 @@ class LogPair:
         self._idle_in_doubt = False
         self.current, self._idle = self._idle, self.current
 
+    def fit_current(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
+        """It keeps up to `spare_bytes` of its space, or what it needs if that is more."""
+        self.current.shrink(spare_bytes)
+        self._reserved_for = self.current.reach
+
     def erase_idle(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
-        """Each file keeps up to `spare_bytes` of its space, or what it needs if that is more."""
+        """After an `advance`, this leaves the current log alone."""
         self._idle.reopen_if_lost()
         self._rewrite_once()
         self._idle.erase()
-        self.current.shrink(spare_bytes)
-        self._reserved_for = self.current.reach
         self._idle.shrink(max(spare_bytes, self._reserved_for))
         with suppress(DiskError):
             self._idle.reserve(self._reserved_for)
+
+    def tidy(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
+        """Both of those, when no sync runs."""
+        self._idle.reopen_if_lost()
+        self._rewrite_once()
+        self.fit_current(spare_bytes)
+        self.erase_idle(spare_bytes)
 
     def _reach_note(self, end: int) -> bytes:
         data = _REACH.pack(self.current.generation, end)

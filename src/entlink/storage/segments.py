@@ -19,7 +19,7 @@ from entlink.model.time import NEVER
 from entlink.storage.disk import SEGMENT_PREFIX, Disk, File, read_patiently
 from entlink.storage.index import Listing, Row
 from entlink.storage.interface import ArchivedOrder, DiskError
-from entlink.storage.jobs import Job
+from entlink.storage.jobs import Chore, Job
 
 _MIN_FILE_BYTES = 64 << 10
 _MAX_FILE_BYTES = 2 << 20
@@ -108,7 +108,7 @@ class Segments:
             self._chores.pop(_name(self.end), None)
             if self.end not in self._starts[-1:]:
                 self._starts.append(self.end)
-        yield partial(self._put, self._starts[-1], data)
+        yield Chore(partial(self._put, self._starts[-1], data))
         self.end += len(data)
         self._checksum = crc32(data, self._checksum)
         return places

@@ -22,7 +22,7 @@ from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
 from entlink.runtime.config.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError
-from entlink.storage.jobs import attempt
+from entlink.storage.jobs import Chore, Job, attempt
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
 from entlink.wire.channel import channel_id
@@ -65,7 +65,7 @@ class NodeProcess(Process):
         self._streams: dict[int, VirtualStream] = {}
         self._numbers: dict[VirtualStream, int] = {}
         self._stream_numbers = itertools.count(1)
-        self._writing: Callable[[], None] | None = None  # the sync or checkpoint that is under way
+        self._writing: list[Job] = []  # a sync and a chore, at most
         self._just_synced = False
         self._last_mark = ""
 
@@ -82,9 +82,12 @@ class NodeProcess(Process):
         if not self.running:
             return False
         log = self.node.links.log
-        while job := self._writing if log.is_writing else log.begin_job(self.now()):
-            self._writing = None
-            self.node.synced(attempt(job), self.now(), NEVER)
+        while self._writing or log.has_next_job:
+            job = self._writing.pop() if self._writing else self.node.next_job(self.now())
+            if type(job) is Chore:
+                self.node.did_chore(attempt(job), self.now())
+            elif job:
+                self.node.synced(attempt(job), self.now(), NEVER)
         self._last_mark = str(self.loop.now)
         return self.node.links.bequeath(self._last_mark)
 
@@ -214,8 +217,8 @@ class NodeProcess(Process):
         self.loop.call_in(RETRY_START_NS, self.revive)
 
     def _die(self) -> None:
-        if writing := self._writing:
-            self._writing = None
+        while self._writing:
+            writing = self._writing.pop()
             self.disk.fail_after(self.rng.choice(IO_STEPS))
             with contextlib.suppress(PowerCut, DiskError):
                 writing()
@@ -274,30 +277,28 @@ class NodeProcess(Process):
             for number in out.closes:
                 self._close_stream(number)
             if not out.more:
-                break
-            if out.checkpoint:
-                self.note("checkpoints")
-                self.node.checkpoint(self.now())
-        channels = self.node.channels
-        self._sleep_until(min(out.wake_at, channels.wake_at, channels.routine_at))
-        if out.sync:
-            self.note("syncs")
-            self.syncs += 1
-            self._writing = out.sync
-            self.loop.call_in(self._sync_ns(), self._finish_sync, out.sync, self.loop.now)
-            yield Step.WRITTEN
+                channels = self.node.channels
+                self._sleep_until(min(out.wake_at, channels.wake_at, channels.routine_at))
+            if out.job:
+                self.note("syncs")
+                self.syncs += 1
+                self._writing.append(out.job)
+                self.loop.call_in(self._sync_ns(), self._finish_job, out.job, self.loop.now)
+                yield Step.WRITTEN
+            if not out.more:
+                return
 
     def _sync_ns(self) -> int:
         return self.timing.sync.draw(self.rng) + sum(self.slow_syncs_ns)
 
-    def _finish_sync(self, sync: Callable[[], None], began_at: int) -> None:
+    def _finish_job(self, job: Job, began_at: int) -> None:
         """The disk goes on even while the process is paused, but its thread must run to time it."""
-        if self._writing is sync:
-            self._writing, error = None, None
-            try:
-                sync()
-            except DiskError as cause:
-                error = cause
+        if any(each is job for each in self._writing):
+            self._writing = [each for each in self._writing if each is not job]
+            error = attempt(job)
+            if type(job) is Chore:
+                self.post(lambda: self.node.did_chore(error, self.now()))
+                return
             took_ns = self.loop.now - began_at + (self.cpus.turn_ns if self.cpus else 0)
             self.post(self._synced, error, took_ns if self.running else NEVER)
 

@@ -18,7 +18,7 @@ from entlink.model.limits import (
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import ArchivedOrder, DiskError, Ledger
-from entlink.storage.jobs import Job, Jobs, attempt, next_job
+from entlink.storage.jobs import Chore, Job, Jobs, attempt, next_job
 from entlink.wire.peer_messages import DiskState
 from entlink.wire.recording import Note
 from entlink.wire.records import Marks, OrderArchived
@@ -65,7 +65,11 @@ class SharedLog(metaclass=Slotted):
         self._stalled_ns = self._stalls_at = 0
         self._disk_ns = NEVER, NEVER  # the last two syncs, as their own thread timed them
         self._jobs: Jobs | None = None  # of the checkpoint that is under way
-        self._job: Job | None = None  # the next of those, until it has begun
+        self._job_error: DiskError | None = None
+        self.has_next_job = False
+        """Whether that checkpoint goes on, once no sync is under way."""
+        self._chore_by = NEVER  # when its chore begins to hold the syncs up, if it has one
+        self._writes_checkpoint = False  # whether the write that is under way is one of its jobs
         self._was_due_at = 0  # This is 0 if the last sync was urgent.
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
@@ -175,22 +179,23 @@ class SharedLog(metaclass=Slotted):
     def due_at(self, now: int) -> int:
         """When to sync or to checkpoint, or to note that a write has stalled."""
         if self._began_at is not None:
-            if not (self._sync_at or self._urgent_since or self._jobs):
+            if not (self._sync_at or self._urgent_since or self._writes_checkpoint):
                 self._urgent_since = now
             # Housekeeping brings a turn within 2 s, so only a write that is late needs a timer.
             return self._stalls_at if self._stalled_ns or now >= self._stalls_at else NEVER
-        if self._job:
+        if self.has_next_job:
             return 0
         if self._wants_sync and self._sync_at == NEVER:
             self._sync_at = now + LAZY_SYNC_NS
         if self.trouble:
             return self.retry_at
-        return self._sync_at if self._sync_at < self._checkpoint_at else self._checkpoint_at
+        is_sync_next = self._sync_at < self._checkpoint_at or self._jobs
+        return self._sync_at if is_sync_next else self._checkpoint_at
 
     def is_checkpoint_next(self, now: int) -> bool:
         """Call when due. Whoever waits for a sync goes first, but not for ever."""
         is_its_turn = now < self._sync_at or now >= self._checkpoint_by
-        return now >= self._checkpoint_at and is_its_turn
+        return now >= self._checkpoint_at and is_its_turn and not self._jobs
 
     def put_off_checkpoint(self, now: int) -> bool:
         """Returns whether the checkpoint could be put off."""
@@ -200,46 +205,68 @@ class SharedLog(metaclass=Slotted):
         return now < self._checkpoint_at
 
     def begin_job(self, now: int) -> Job | None:
-        """The next job of the checkpoint, if one is under way. After it, call `end_sync`."""
-        job, self._job = self._job, None
-        if job:
-            self._begin_write(now)
+        """The checkpoint's next job, if it has one. After a `Chore`, call `end_chore`.
+
+        Any other is a sync too, so call `end_sync`.
+        """
+        assert self._jobs
+        self.has_next_job = False
+        try:
+            job = next_job(self._jobs, self._job_error)
+        except DiskError as failure:
+            self._jobs, self._changed_since_checkpoint = None, True
+            self.report(failure, now)
+            return None
+        if job is None:
+            self._jobs, self._checkpointed_at = None, now
+        elif type(job) is Chore:
+            self._chore_by = now + ANSWER_PATIENCE_NS
+        else:
+            self._writes_checkpoint = True
+            self._take_entries(now)
         return job
+
+    def end_chore(self, error: DiskError | None, now: int) -> None:
+        self._chore_by, self._job_error, self.has_next_job = NEVER, error, True
+        if self._writes_checkpoint:
+            self._end_job(error, now)
 
     def begin_sync(self, now: int) -> Job:
         if self._wants_sync:
             self._changed_since_checkpoint = True
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
+        self._take_entries(now)
+        return self.ledger.begin_sync()
+
+    def _take_entries(self, now: int) -> None:
         self._taken, self.links, self._wants_sync = self.links, {}, False
         self._followers_taken = len(self._followers)
         self._was_due_at, self._sync_at = self._sync_at, NEVER
-        self._begin_write(now)
+        self._began_at, self._stalls_at = now, now + _DELAYS_ORDERS_NS
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
-        return self.ledger.begin_sync()
 
     def end_sync(self, error: DiskError | None, now: int, disk_ns: int = NEVER) -> bool:
         """Returns whether the disk's speed has changed by much, or more of it can be read."""
         assert self._began_at is not None
-        took_ns, self._began_at = now - self._began_at, None
-        stalled_ns, self._stalled_ns = self._stalled_ns, 0
-        if self._jobs:
-            self._go_on_with_checkpoint(error, now)
-            if self.complaint:  # Only a sync can show that the disk works again.
-                self._sync_at = min(self._sync_at, now)
-            return False
-        self.ledger.end_sync(error is None)
-        self._has_unsynced = error is not None
         taken, self._taken = self._taken, {}
         if error:
             self.links |= taken
-            self._wants_sync = True
+            self._wants_sync |= bool(taken) or not self._writes_checkpoint
             self.report(error, now)
-            return False
-        if self._followers_taken:
+        elif self._followers_taken:
             for then in self._followers[: self._followers_taken]:
                 then()
             del self._followers[: self._followers_taken]
+        if self._writes_checkpoint:
+            self._end_job(error, now)
+            return False
+        took_ns, self._began_at = now - self._began_at, None
+        stalled_ns, self._stalled_ns = self._stalled_ns, 0
+        self.ledger.end_sync(error is None)
+        self._has_unsynced = error is not None
+        if error:
+            return False
         self.syncs += 1
         self._disk_ns = self._disk_ns[1], min(disk_ns, took_ns)
         before = self._times.delay
@@ -299,6 +326,8 @@ class SharedLog(metaclass=Slotted):
     def keep_house(self, now: int) -> None:
         ledger = self.ledger
         ledger.keep_house(self._running_ns(now))
+        if now >= self._chore_by and not self.is_writing:  # Or nothing would bound the log.
+            self._began_at, self._stalls_at, self._writes_checkpoint = now, now, True
         if self._jobs:
             return
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
@@ -312,32 +341,23 @@ class SharedLog(metaclass=Slotted):
             self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
 
     def checkpoint(self, snapshot: Callable[[], Iterable[tuple[str, Entry]]], now: int) -> None:
-        """Begin a checkpoint, whose jobs then take the place of syncs."""
+        """Begin a checkpoint. `begin_job` then gives its jobs."""
 
         def records() -> Iterable[bytes]:
-            self._changed_since_checkpoint = self._unarchived > 0
+            self._changed_since_checkpoint, self._has_unsynced = self._unarchived > 0, False
             return map(_encode, snapshot())
 
         self._unarchived, self._checkpoint_at = 0, NEVER
-        self._has_unsynced = False
         if self.ledger.has_expired_entries:
             self._expired_at = now
         self._jobs = self.ledger.checkpoint_jobs(records, self._running_ns(now))
-        self._job = next_job(self._jobs)
+        self._job_error, self.has_next_job = None, True
 
-    def _go_on_with_checkpoint(self, error: DiskError | None, now: int) -> None:
-        assert self._jobs
-        try:
-            self._job = next_job(self._jobs, error)
-        except DiskError as failure:
-            self._jobs, self._changed_since_checkpoint = None, True
-            self.report(failure, now)
-        else:
-            if self._job is None:
-                self._jobs, self._checkpointed_at = None, now
-
-    def _begin_write(self, now: int) -> None:
-        self._began_at, self._stalls_at = now, now + _DELAYS_ORDERS_NS
+    def _end_job(self, error: DiskError | None, now: int) -> None:
+        self._began_at, self._stalled_ns, self._writes_checkpoint = None, 0, False
+        self._job_error, self.has_next_job = error, True
+        if self.complaint:  # Only a sync can show that the disk works again.
+            self._sync_at = min(self._sync_at, now)
 
     def report(self, error: DiskError, now: int) -> None:
         """Refuse work until a later sync succeeds."""

@@ -76,7 +76,7 @@ class NodeHost:
         self._node.use_wall_clock(time.time_ns)
         if machine:
             self._node.load.share(machine)
-        self._syncer = Syncer(loop, self._node.synced, lambda *_: None)
+        self._syncer = Syncer(loop, self._node.synced, self._node.did_chore)
         self.udp, self._listener = self._listen()
         loop.tend(self._node.channels, self.udp, self.udp.fileno())
         self._names.look_up(hosts_of_links(settings.network))
@@ -92,9 +92,7 @@ class NodeHost:
                 now = now_ns()
             out = node.advance(now)
             self._send(out, now)
-            if out.checkpoint:
-                node.checkpoint(now)
-            elif out.sync and not self._syncer.start(out.sync):
+            if out.job and not self._syncer.start(out.job):
                 node.note_blocked(now_ns())
             elif not out.more:
                 return out.wake_at if out.wake_at < listener.wake_at else listener.wake_at
