@@ -101,8 +101,9 @@ class Recorder:
         if batches or self._rows or self._notes or self._spans:
             with self._writing(now_s) as writer:
                 writer.db.put(tables.CURSORS, [(*key, each.cursor) for key, each in last.items()])
+        awaited = dict.fromkeys((node, each.worker) for node, each in batches if not each.can_wait)
         replies: list[tuple[str, Stored | Copies]]
-        replies = [(node, Stored(worker, each.number)) for (node, worker), each in last.items()]
+        replies = [(node, Stored(worker, last[node, worker].number)) for node, worker in awaited]
         for node, asked in questions.items():
             with self.store.db.transaction(writes=False):
                 replies += [(node, self._copies(node, each, now_s)) for each in asked]

@@ -151,6 +151,7 @@ class Directory:
         self._path = path
         self.open_files: set[RealFile] = set()
         self._lock: int | None = None
+        self._name, self._lock_name = str(path), bytes(path / LOCK)  # A `Path` is slow to use.
         self._reads, self._read = BoundedReads(), read_file
         try:
             if not path.is_dir():
@@ -164,7 +165,7 @@ class Directory:
         self._take_lock()
 
     def __str__(self) -> str:
-        return str(self._path)
+        return self._name
 
     @property
     def lock(self) -> int:
@@ -187,7 +188,7 @@ class Directory:
 
     def names(self) -> list[str]:
         try:
-            return os.listdir(self._path)
+            return os.listdir(self._name)
         except OSError as error:
             raise _failure("list", self._path, error) from error
 
@@ -203,7 +204,7 @@ class Directory:
         return file
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
-        path = f"{self._path}/{name}"
+        path = f"{self._name}/{name}"
         try:
             return self._read(path, offset, size)
         except FileNotFoundError:
@@ -235,7 +236,7 @@ class Directory:
             raise _failure("write", self._path / name, error) from error
 
     def hold(self) -> None:
-        if self._lock is not None and not _is_at(self._path / LOCK, os.fstat(self._lock)):
+        if self._lock is not None and not _is_at(self._lock_name, os.fstat(self._lock)):
             self._take_lock()
             _log.error("%s was deleted or replaced, and is made again", self._path / LOCK)
 

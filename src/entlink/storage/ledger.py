@@ -110,9 +110,8 @@ class DiskLedger(metaclass=Slotted):
         self._is_syncing = self._is_checkpointing = self._is_log_damaged = self._has_synced = False
         self._notes_reach = True
         self._unarchived: dict[str, dict[str, ArchivedOrder]] = {}  # by name and link
-        self._carried: dict[
-            ArchivedOrder, int
-        ] = {}  # since when the archive has had no room for each
+        self._carried: dict[ArchivedOrder, int] = {}  # since when each has found no room
+        self._recent: list[ArchivedOrder] = []  # the unarchived ones, and any that they replace
         self._running_ns = 0
         self._counted_until: int | None = None
         self._has_more_to_forget = False
@@ -221,6 +220,7 @@ class DiskLedger(metaclass=Slotted):
 
     def file(self, entry: ArchivedOrder) -> None:
         self._unarchived.setdefault(entry.name, {})[entry.link] = entry
+        self._recent.append(entry)
 
     def namesakes(self, name: str) -> Mapping[str, ArchivedOrder | None]:
         archived = self._archive.namesakes(name)
@@ -263,7 +263,7 @@ class DiskLedger(metaclass=Slotted):
         self._archive.name_writer(run)
 
     def spool(self, cursors: Iterable[bytes]) -> ArchiveSpool:
-        return ArchiveSpool(self._archive, self._waiting, lambda: self._running_ns, cursors)
+        return ArchiveSpool(self._archive, lambda: self._recent, lambda: self._running_ns, cursors)
 
     def keep_from(self, place: int) -> None:
         self._archive.wanted = place
@@ -302,7 +302,7 @@ class DiskLedger(metaclass=Slotted):
     def _checkpoint(self, snapshot: Snapshot) -> Jobs:
         expiry_ns = self._running_ns - self._retention_ns
         self._forget_carried(expiry_ns)
-        archive, entries = self._archive, self._waiting()
+        archive, entries, self._recent = self._archive, self._waiting(), self._waiting()
         archive.forget(expiry_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
         self._has_more_to_forget = self.has_expired_entries
         try:
@@ -311,6 +311,7 @@ class DiskLedger(metaclass=Slotted):
                 self._carried = {}
                 while entries:
                     self._stop_waiting(entries.pop())
+                self._recent = self._waiting()
             yield from self._replace_log(snapshot)
         except DiskError as error:
             archive.forget(expiry_ns, NEVER)

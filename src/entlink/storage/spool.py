@@ -33,16 +33,19 @@ class ArchiveSpool:
     def __init__(
         self,
         archive: Archive,
-        waiting: Callable[[], list[ArchivedOrder]],
+        recent: Callable[[], list[ArchivedOrder]],
         running_ns: Callable[[], int],
         cursors: Iterable[bytes],
     ) -> None:
+        """`recent` gives a list that only grows, until a checkpoint replaces it."""
         self.place, self._missed_ns = 0, -NEVER
         self.is_at_end = False
         self._archive = archive
-        self._waiting = waiting
+        self._get_recent = recent
         self._running_ns = running_ns
         self._read_early: set[ArchivedOrder] = set()  # before a checkpoint wrote them
+        self._recent: list[ArchivedOrder] = []
+        self._recent_read = 0
         self._hole_ns = -NEVER
         """The entries that were skipped just before `place` had been filed by this time."""
         self.failures = 0
@@ -73,15 +76,23 @@ class ArchiveSpool:
         return NEVER if self.missed_ns == -NEVER else self._running_ns() - self.missed_ns
 
     def read(self, size: int) -> list[ArchivedOrder]:
-        archive, early = self._archive, self._read_early
+        archive = self._archive
         if self.place < (first := archive.first_kept(self.place)):
             self.place, self._hole_ns = first, max(self._hole_ns, archive.dropped_ns)
         entries = self._read_files(size) if self.place < archive.end else []
         self.is_at_end = self.place == archive.end
         if self.is_at_end:
             self._missed_ns, self._hole_ns = max(self._missed_ns, self._hole_ns), -NEVER
-            entries += [entry for entry in self._waiting() if entry not in early]
-            self._read_early = set(self._waiting())
+            entries += self._read_recent()
+        return entries
+
+    def _read_recent(self) -> list[ArchivedOrder]:
+        if (recent := self._get_recent()) is not self._recent:
+            self._recent, self._recent_read = recent, 0
+            self._read_early.intersection_update(recent)
+        entries = [entry for entry in recent[self._recent_read :] if entry not in self._read_early]
+        self._recent_read = len(recent)
+        self._read_early.update(entries)
         return entries
 
     def _read_files(self, size: int) -> list[ArchivedOrder]:

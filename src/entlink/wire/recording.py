@@ -248,6 +248,8 @@ class Batch(_Message, Generic[_R, _N]):
     hurried: list[Hurried] = []
     links: list[str] | None = None
     """All of the worker's links, with the removed ones. It comes first, and after each change."""
+    can_wait: bool = False
+    """It needs no `Stored` of its own, which would only wake the node."""
 
 
 class OpenOrder(Struct, frozen=True, array_like=True):

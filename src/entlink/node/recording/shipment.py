@@ -40,7 +40,7 @@ class Shipment:
         self.has_more = True
         self._spool = spool
         self._worker = worker
-        self._number = self._retry_at = 0
+        self._number = self._retry_at = self._unconfirmed_bytes = 0
         self._unconfirmed: deque[tuple[int, int, int]] = deque()  # numbers, places and sizes
         self._sent: dict[str, _Sent] | None = None
         self._hurries: dict[str, tuple[int, int, int]] = {}
@@ -48,7 +48,7 @@ class Shipment:
 
     @property
     def has_room(self) -> bool:
-        return sum(size for *_, size in self._unconfirmed) < MAX_UNCONFIRMED_BYTES
+        return self._unconfirmed_bytes < MAX_UNCONFIRMED_BYTES
 
     @property
     def is_done(self) -> bool:
@@ -67,7 +67,8 @@ class Shipment:
 
     def stored(self, number: int) -> None:
         while self._unconfirmed and self._unconfirmed[0][0] <= number:
-            self.confirmed = self._unconfirmed.popleft()[1]
+            _, self.confirmed, size = self._unconfirmed.popleft()
+            self._unconfirmed_bytes -= size
 
     def next_batch(self, ends: Mapping[str, End], now: int) -> Batch[Raw, Raw] | None:
         """Spans come only after all that has been filed, as they leave out the finished orders."""
@@ -93,7 +94,11 @@ class Shipment:
         if not (is_news or spool.place != place):
             return None
         self._number += 1
-        self._unconfirmed.append((self._number, spool.place, size + 64 * (len(batch.spans) + 4)))
+        size += 64 * (len(batch.spans) + 4)
+        self._unconfirmed.append((self._number, spool.place, size))
+        self._unconfirmed_bytes += size
+        is_routine = spool.place == place and not batch.hurried and batch.links is None
+        batch.can_wait = is_routine and self._unconfirmed_bytes < BATCH_BYTES
         return batch
 
     def _add_open(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, room: int) -> int:

@@ -31,7 +31,9 @@ from entlink.wire.recording import (
     Reply,
 )
 
-COMMIT_EVERY_S = 2
+COMMIT_EVERY_S, COMMIT_WITHIN_S = 2, 6
+COMMITS_SHARE = 0.005
+"""Commits that take more of the time come less often, as each then shares more pages."""
 LEAST_COMMIT_GAP_S = 0.02
 KEEP_HOUSE_EVERY_S = 5
 DIAL_WITHIN_S = 10
@@ -242,11 +244,14 @@ class Shipping:
             contact.queries -= 1
 
     async def _commit(self) -> None:
+        took_s = 0.0
         while True:
-            await wait_for(self._is_urgent, COMMIT_EVERY_S)
+            pause_s = min(max(took_s / COMMITS_SHARE, COMMIT_EVERY_S), COMMIT_WITHIN_S)
+            await wait_for(self._is_urgent, pause_s)
             self._is_urgent.clear()
-            self._inbox_bytes = 0
+            self._inbox_bytes, began_s = 0, time.process_time()
             replies = await self._call(lambda core: core.commit(now_s()))
+            took_s = time.process_time() - began_s
             if replies:
                 self._keeper.recover()
             self._send(replies)
