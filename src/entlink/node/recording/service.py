@@ -293,15 +293,16 @@ class Recording:
 
     def advance(self, now: int) -> None:
         self._questions.advance(now)
-        wake_at = self._questions.due_at
+        wake_at, ends, done = self._questions.due_at, self._ends, set()
         for caller in self._callers.values():
             if (shipment := caller.shipment) and shipment.has_room:
-                if batch := shipment.next_batch(self._ends, now):
+                if batch := shipment.next_batch(ends, now):
                     self._send(caller, batch)
                 wake_at = min(wake_at, shipment.due_at(now))
+                if shipment.is_done:
+                    done.add(caller.store)
         self._host.audience.wake_at = wake_at
-        sent = {each.store for each in self._greeted() if each.shipment and each.shipment.is_done}
-        self._host.audience.is_up_to_date = sent >= self._confirmed.keys()
+        self._host.audience.is_up_to_date = done >= self._confirmed.keys()
 
     def _save_totals(self, now: int) -> None:
         if not self._confirmed:

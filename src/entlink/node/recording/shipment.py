@@ -77,23 +77,32 @@ class Shipment:
         spool, place = self._spool, self._spool.place
         entries = spool.read(BATCH_BYTES)
         self._retry_at = now + SECOND if spool.failures else 0
-        batch = Batch[Raw, Raw](self._worker, self._number + 1, spool.cursor)
-        size = sum(len(entry.body) for entry in entries)
-        batch.finished = [(entry.link, Raw(entry.body)) for entry in entries if entry.link]
-        batch.notes = [Raw(entry.body) for entry in entries if not entry.link]
+        batch: Batch[Raw, Raw] = Batch(self._worker, self._number + 1, b"")
+        size = 0
+        for entry in entries:
+            size += len(entry.body)
+            if entry.link:
+                batch.finished.append((entry.link, Raw(entry.body)))
+            else:
+                batch.notes.append(Raw(entry.body))
         if self._sent is None or self._sent.keys() != ends.keys():
             self._sent = {link: (self._sent or {}).get(link) or _Sent() for link in ends}
             batch.links = [*ends]
         self.has_more = not spool.is_at_end
         for link, end in ends.items() if spool.is_at_end else ():
-            size += self._add_open(batch, end, self._sent[link], BATCH_BYTES - size)
-            if self.has_more:
-                break
-            self._add_span(batch, end, self._sent[link], now)
+            sent, coverage = self._sent[link], end.coverage
+            if coverage.records:
+                size += self._add_open(batch, end, sent, BATCH_BYTES - size)
+                if self.has_more:
+                    break
+            if coverage.mark is not sent.mark:
+                self._add_span(batch, end, sent, now)
+            if link in self._hurries:
+                self._add_hurried(batch, end, now)
         is_news = size or batch.spans or batch.hurried or batch.links is not None
         if not (is_news or spool.place != place):
             return None
-        self._number += 1
+        self._number, batch.cursor = batch.number, spool.cursor
         size += 64 * (len(batch.spans) + 4)
         self._unconfirmed.append((self._number, spool.place, size))
         self._unconfirmed_bytes += size
@@ -119,12 +128,12 @@ class Shipment:
             was_behind = whole_ms > sent.whole_ms + TOLERANCE_NS // MS
             if was_behind or sent.missed_ns != self._spool.missed_ns:
                 sent.missed_ns, sent.whole_ms = self._spool.missed_ns, whole_ms
-        if mark is not sent.mark:
-            sent.mark = mark
-            sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
-            batch.spans += filter(None, [coverage.span(sent.whole_ms)])
-        if hurry := self._hurries.get(end.link):
-            ref, asked_at, until = hurry
-            if (mark and mark.is_since >= asked_at) or now >= until:
-                batch.hurried.append(Hurried(end.link, ref, end.host.wall_ns() // SECOND))
-                del self._hurries[end.link]
+        sent.mark = mark
+        sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
+        batch.spans += filter(None, [coverage.span(sent.whole_ms)])
+
+    def _add_hurried(self, batch: Batch[Raw, Raw], end: End, now: int) -> None:
+        (ref, asked_at, until), mark = self._hurries[end.link], end.coverage.mark
+        if (mark and mark.is_since >= asked_at) or now >= until:
+            batch.hurried.append(Hurried(end.link, ref, end.host.wall_ns() // SECOND))
+            del self._hurries[end.link]
