@@ -18,7 +18,8 @@ from entlink.storage.disk import Put
 from entlink.storage.interface import DiskError
 from entlink.storage.jobs import Chore, Job, attempt
 
-_Ended = tuple[Job, DiskError | None, int]
+_Ended = tuple[bool, DiskError | None, int]
+"""Whether it was a chore, its error, and its length."""
 
 
 class Syncer:
@@ -65,8 +66,8 @@ class Syncer:
             self._synced(cast(RealFile, put.file).end(put, ended[0]), now_ns(), ended[1])
 
     def _end_job(self, ended: _Ended, now: int) -> None:
-        job, error, took_ns = ended
-        if type(job) is not Chore:
+        was_chore, error, took_ns = ended
+        if not was_chore:
             self._synced(error, now, took_ns)
             return
         self._did_chore(error, now)
@@ -77,4 +78,4 @@ class Syncer:
 
 def _timed(job: Job) -> _Ended:
     began_at = now_ns()
-    return job, attempt(job), now_ns() - began_at
+    return type(job) is Chore, attempt(job), now_ns() - began_at
