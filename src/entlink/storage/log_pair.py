@@ -70,7 +70,7 @@ class LogPair:
         if notes_reach:
             work.reach = self._reach_note(self.current.next_end)
         is_ready = self._is_rewritten and not self._idle_in_doubt
-        if is_ready and self.current.reach <= self._reserved_for:
+        if is_ready and work.offset + len(work.data) <= self._reserved_for:
             return work
         return partial(self._prepare_for, work)
 

@@ -356,8 +356,8 @@ class SharedLog(metaclass=Slotted):
     def _end_job(self, error: DiskError | None, now: int) -> None:
         self._began_at, self._stalled_ns, self._writes_checkpoint = None, 0, False
         self._job_error, self.has_next_job = error, True
-        if self.complaint:  # Only a sync can show that the disk works again.
-            self._sync_at = min(self._sync_at, now)
+        if self.complaint or self._is_suspect or self.ledger.has_unreadable_entries:
+            self._sync_at = min(self._sync_at, now)  # Only a true sync times and tries the disk.
 
     def report(self, error: DiskError, now: int) -> None:
         """Refuse work until a later sync succeeds."""
