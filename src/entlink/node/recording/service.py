@@ -146,11 +146,10 @@ class Recording:
                 self._greet(caller, hello, now)
             case Stored(worker, number), Shipment() as shipment:
                 if worker == self.worker:
-                    if not shipment.has_room:
-                        self._host.audience.wake_at = now
                     shipment.stored(number)
                     self._confirmed[caller.store] = shipment.confirmed
                     self._keep_files()
+                    self._host.audience.wake_at = now
             case Hurry(ref, links), Shipment() as shipment:
                 self._save_totals(now)
                 for name in filter(self._links.get, self._links if links is None else links):
