@@ -118,7 +118,7 @@ class SharedLog(metaclass=Slotted):
         else:
             self._changed_since_checkpoint = True
             self._unarchived += 1
-            if self._unarchived >= _MAX_UNARCHIVED:
+            if self._unarchived >= _MAX_UNARCHIVED and not self._jobs:
                 self._checkpoint_at = self._checkpoint_by = 0
 
     def last_sync(self) -> bool:
@@ -189,13 +189,12 @@ class SharedLog(metaclass=Slotted):
             self._sync_at = now + LAZY_SYNC_NS
         if self.trouble:
             return self.retry_at
-        is_sync_next = self._sync_at < self._checkpoint_at or self._jobs
-        return self._sync_at if is_sync_next else self._checkpoint_at
+        return self._sync_at if self._sync_at < self._checkpoint_at else self._checkpoint_at
 
     def is_checkpoint_next(self, now: int) -> bool:
         """Call when due. Whoever waits for a sync goes first, but not for ever."""
         is_its_turn = now < self._sync_at or now >= self._checkpoint_by
-        return now >= self._checkpoint_at and is_its_turn and not self._jobs
+        return now >= self._checkpoint_at and is_its_turn
 
     def put_off_checkpoint(self, now: int) -> bool:
         """Returns whether the checkpoint could be put off."""

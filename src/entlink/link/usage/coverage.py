@@ -163,8 +163,7 @@ class Coverage:
     def peer_says(self, marked: Marked, now: int) -> None:
         is_urgent = marked.pace == Pace.URGENT
         if not self._book.leads:
-            can_wait = not (is_urgent or self._book.open)  # This end's own span covers the time.
-            self._channel.send(marked, Pace.LATER if can_wait else Pace(marked.pace))
+            self._channel.send(marked, Pace(marked.pace))
             self._lead_offset_ms = marked.ms - now // MS
             self._take(Mark(marked.ms, marked.asked_at, is_urgent, True), _PASSAGE_MS, now)
             return
