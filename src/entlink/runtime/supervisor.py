@@ -185,7 +185,7 @@ class Supervisor:
 
     def signal_host(self, number: int) -> None:
         """Kill, pause or wake every process. A pause spares the launcher, so that it answers."""
-        launcher, *others = linux.family_of(self._launcher.pid)
+        launcher, *others = self.all_pids()
         for pid in others if number == signal.SIGSTOP else (launcher, *others):
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
@@ -218,6 +218,10 @@ class Supervisor:
 
     def pids(self) -> dict[str, int]:
         return self._call(Fleet.pids)
+
+    def all_pids(self) -> list[int]:
+        """The launcher's comes first."""
+        return linux.family_of(self._launcher.pid)
 
     def cpu_s(self) -> float:
         """CPU time so far of all parts, living and dead, and of their launcher."""
