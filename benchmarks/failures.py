@@ -29,6 +29,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -80,8 +81,9 @@ async def read(client, order):
 
 async def connect(layout, node, app):
     async def receive():
-        while True:
-            spawn(read(client, await client.receive()))
+        with suppress(entlink.ClientClosed):
+            while True:
+                spawn(read(client, await client.receive()))
 
     client = await entlink.AsyncClient(layout.credential(node, app), timeout_s=60).connect()
     await client.accept(f"*/{app}")
@@ -215,19 +217,17 @@ class Stage:
         links = self.rng.sample(links, min(len(links), self.args.probed_links))
         since_s = time.monotonic()
         act()
-        gap_s = max(0.005, len(links) / 1000)
+        gap_s = max(0.005, len(links) / 500)  # The probes must not overload a node.
         times = sorted(await asyncio.gather(*(self._probe(*each, gap_s) for each in links)))
         first, median, last = (t - since_s for t in (times[0], statistics.median(times), times[-1]))
-        print(
-            f"  {name}: {len(links)} links, first {first:.2f}, median {median:.2f}, last {last:.2f} s"
-        )
+        print(f"  {name}: {len(links)} links, {first:.2f} to {last:.2f} s, median {median:.2f}")
         await asyncio.sleep(1)
         self.note("from each fault until 1 s after its end", since_s)
         return last
 
     async def _probe(self, node, peer, gap_s):
         await asyncio.sleep(0.01)  # A signal takes a moment.
-        orders, give_up_s = [], time.monotonic() + PATIENCE_S
+        orders, placed_s, give_up_s = [], 0, time.monotonic() + PATIENCE_S
         while time.monotonic() < give_up_s:
             if not orders or orders[-1].done() or time.monotonic() > placed_s + 0.04:
                 orders.append(spawn(place(self.probes, PROBE, node, peer)))
@@ -242,8 +242,8 @@ class Stage:
         """The supervisor notices each death by itself."""
         times = []
         for part in parts:
-            pid = self.site.pids()[part]
-            times.append(await self.strike(part, [part], lambda: os.kill(pid, signal.SIGKILL)))
+            kill = partial(os.kill, self.site.pids()[part], signal.SIGKILL)
+            times.append(await self.strike(part, [part], kill))
             await asyncio.sleep(STABLE_NS / 1e9 * (parts.count(part) > 1))
         sum_up(name, times, target_s)
 

@@ -5,7 +5,7 @@ No run had a wrong pair, a contradicted outcome or a lost acknowledged order. Fi
 
 ## The promises
 
-Plain numbers are checks of [`checks/independent`](../checks/independent/PROMISES.md). Those with a letter belong to [`checks/lost_hosts`](../checks/lost_hosts), which was written for this release.
+Plain numbers are checks of [`checks/independent`](../checks/independent/PROMISES.md). Those with a letter belong to [`checks/lost_hosts`](../checks/independent/recorder/hosts), which was written for this release.
 
 | Promise | Checks | Result |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Checks of lost hosts, with cuts and drains
 
-[`checks.lost_hosts --cuts`](../checks/lost_hosts) ran on four cores of a busy machine, with three members of etcd. Hosts and members were
+[`checks.lost_hosts --cuts`](../checks/independent/recorder/hosts) ran on four cores of a busy machine, with three members of etcd. Hosts and members were
 killed, paused and cut off, during rotations, drains, moves and edits. The cuts and drains were added by the author of the fixes below.
 
 | Seed | Faults | Acknowledged orders | Result |

@@ -7,11 +7,12 @@ import threading
 import pytest
 
 from checks.independent.checker import doctor, files
+from checks.independent.checker.findings import Findings
+from checks.independent.checker.hosts import Groups
 from checks.independent.checker.verdict import judge
 from checks.independent.recorder import run
 from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
-from checks.lost_hosts.judge import Judge
 from tests.support.postgres import LocalPostgres, need_postgres
 
 # These depend on how promptly the machine runs the processes, so checks/test_long_run.py
@@ -136,11 +137,11 @@ def test_the_json_client_keeps_the_documented_margins(deadline_ms, unanswered_ms
     ],
 )
 def test_only_waits_for_a_cpu_excuse_an_answer_that_is_20_ms_late(spans_ms, is_broken):
-    part = [{"name": "app"}]
+    part = []
     for since, until, waited in spans_ms:
         span = {"since": since * MS, "t": until * MS}
         part.append(span | {"kind": "waited", "ns": waited * MS})
         part.append(span | {"kind": "stall", "ran": (until - since - waited) * MS})
-    checker = Judge(files.Records([part], []))
-    checker.on_time("in time", {"app": "app", "t": 320 * MS}, asked=0, deadline_ms=300)
+    checker = Groups(part, None, None, Findings())
+    checker.on_time("in time", {"t": 320 * MS}, asked=0, deadline_ms=300)
     assert bool(checker.findings.broken) == is_broken

@@ -1,4 +1,4 @@
-"""python -m checks.independent {run,drills,apps,check,doctor}"""
+"""python -m checks.independent {run,hosts,drills,apps,check,doctor}"""
 
 import argparse
 import sys
@@ -10,6 +10,9 @@ from tests.support.postgres import LocalPostgres
 from .checker import doctor, files
 from .checker.verdict import judge
 from .recorder import drills, run
+from .recorder.hosts import firewall
+from .recorder.hosts.faults import CUTS, KINDS
+from .recorder.hosts.run import whole_site
 
 
 def parser() -> argparse.ArgumentParser:
@@ -32,6 +35,13 @@ def parser() -> argparse.ArgumentParser:
         help="also pass orders between clients, and change the network",
     )
 
+    hosts = commands.add_parser("hosts", help="lose whole hosts and members of etcd")
+    hosts.add_argument("faults", nargs="*", help=", ".join(sorted({*KINDS, *CUTS})))
+    hosts.add_argument("--out", type=Path, required=True, help="a new folder")
+    hosts.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
+    hosts.add_argument("--split", action="store_true", help="give every node workers, not only m")
+    hosts.add_argument("--cuts", action="store_true", help="needs root, iproute2 and nftables")
+
     scripted = commands.add_parser("drills", help="stage what a random run cannot show")
     scripted.add_argument("names", nargs="*", help="only the drills whose names start so")
     scripted.add_argument("--out", type=Path, required=True, help="a new folder")
@@ -42,7 +52,7 @@ def parser() -> argparse.ArgumentParser:
     apps.add_argument("--out", type=Path, required=True, help="a new folder, or its own to resume")
     whole.add_argument("--out", type=Path, required=True, help="a new folder")
 
-    for command in (whole, apps, scripted):
+    for command in (whole, hosts, apps, scripted):
         command.add_argument("--seed", type=int, default=1)
     for command in (whole, apps):
         command.add_argument("--seconds", type=float, default=60)
@@ -58,7 +68,7 @@ def parser() -> argparse.ArgumentParser:
 
 def main() -> int:
     args = parser().parse_args()
-    if args.command in ("run", "drills") and args.out.exists():
+    if args.command in ("run", "hosts", "drills") and args.out.exists():
         sys.exit(f"{args.out} exists; give --out a new folder")
     if args.command == "apps":
         run.applications_only(args.network, args.nodes, args.out, args.seed, args.seconds)
@@ -75,6 +85,12 @@ def main() -> int:
         with LocalPostgres() if args.postgres else nullcontext() as database:
             options |= {"heirs": args.heirs, "database": database}
             run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
+        findings = judge(files.read([args.out]))
+    elif args.command == "hosts":
+        if args.cuts and not firewall.is_available():
+            return firewall.run_again_inside()
+        kinds = args.faults or [*KINDS, *(CUTS if args.cuts else ())]
+        whole_site(args.out.resolve(), args.seed, kinds * args.rounds, args.split)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":
         drills.run(args.out, args.names, args.seed)

@@ -12,6 +12,7 @@ LATEST_T = 200 * MS  # after the commit, and so after the delivery
 RECLAIM_SLACK = 1000 * MS  # for a busy machine
 PROMPTLY = 50 * MS  # past twice the hold; about 12 ms are stated
 SLOW_SHARE = 0.1  # for lost messages and a busy machine
+HELD_AT_MOST = 3000 * MS
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -19,7 +20,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     for order in history.orders:
         calibration = history.calibrations[order.link]
         if order.terms["mode"] == "keep":
-            _stored(order, calibration, truth, findings)
+            _stored(order, history, truth, findings)
             _good_until_used(order, history, truth, findings)
             _held_as_agreed(order, history, findings)
             _reclaimed_on_time(order, history, truth, findings)
@@ -45,7 +46,8 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     }
 
 
-def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -> None:
+def _stored(order: Order, history: History, truth: Truth, findings: Findings) -> None:
+    calibration = history.calibrations[order.link]
     for node, end, _ in order.ends:
         calls = {pair_id: entry for entry in end["returned"] for pair_id in entry["ids"]}
         for pair in (pair for pair in end.reports if not pair["lost"]):
@@ -67,7 +69,10 @@ def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -
             holds = true.born <= at and actual + ROUNDING >= order.terms["min_fidelity"]
             findings.expect("2.1 above the minimum", holds, evidence)
             findings.expect("2.2 above the bound", actual + ROUNDING >= pair["bound"], evidence)
-            open_record = not truth.closed.get(order.link)
+            open_record = not truth.closed.get(order.link) or any(
+                "leaves_truth" in fault
+                for fault in history.faults_during(order.link, true.clock, at, at + HELD_AT_MOST)
+            )
             freed = truth.ending(pair["id"], node) is not None
             findings.expect("2.6 qubits come back", freed, evidence, open_record)
 

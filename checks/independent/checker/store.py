@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from . import odds, rows, service, tickets
+from . import hosts, odds, rows, service, tickets
 from .findings import Findings
 from .history import FOREVER, MS, RESTARTS, SECOND, History, Order
 from .rows import OUTCOMES, UNBILLED, Claim
@@ -14,10 +14,11 @@ RAW = "raw"
 NOT_COUNTED = ("id_in_use", "no_such_link")
 
 
-def check(history: History, findings: Findings) -> None:
+def check(parts: list[list[dict]], history: History, findings: Findings) -> None:
     apps = {client.app for client in history.clients}
     for reading in history.readings:
         claims = {o.id: _claim(o, history, reading["wall_ms"]) for o in history.orders}
+        claims |= hosts.claims(parts, reading["wall_ms"])
         for order in history.forgotten:
             claims[order.id] = claim = _claim(order, history, reading["wall_ms"])
             claim.forgotten_calls = (len(order.requester["call"]) or 1) + len(

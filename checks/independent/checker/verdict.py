@@ -3,6 +3,7 @@
 from . import (
     doubts,
     fidelity,
+    hosts,
     lines,
     outcomes,
     reports,
@@ -47,7 +48,7 @@ def _check(history: History, truth: Truth, findings: Findings) -> None:
 
 
 def judge_the_store(records: Records) -> Findings:
-    store.check(History(records.parts), findings := Findings())
+    store.check(records.parts, History(records.parts), findings := Findings())
     return findings
 
 
@@ -60,7 +61,8 @@ def judge(records: Records, calm: bool = False) -> Findings:
         if orders := [o for o in history.forgotten if succession.is_reused(o) == is_reused]:
             _check(history.of(orders), truth, limited := Findings())
             findings.adopt(limited, kept)
-    store.check(history, findings)
+    store.check(records.parts, history, findings)
+    hosts.check(records.parts, history, truth, findings)
     for seen in history.observations:
         findings.expect(seen["check"], seen["holds"], seen["detail"])
     fulfilled = any(o.outcome and o.outcome["state"] == "fulfilled" for o in history.orders)

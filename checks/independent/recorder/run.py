@@ -70,7 +70,7 @@ def whole_network(
         apps = _start_applications(layout, list(layout.nodes), out, seed, until)
         injector = Faults
         if heirs:
-            process = partial(_application, layout, out, seed, until, False)
+            process = partial(application, layout, out, seed, until, False)
             taps = {node: Tap(layout, node, record) for node in layout.nodes}
             injector = partial(
                 Upheavals, taps=taps, second=partial(process, load.HEIR, role="second")
@@ -151,12 +151,12 @@ def _start_applications(
     apps = {}
     for node in nodes:
         for app in load.apps_at(node, next(iter(layout.links))):
-            apps[f"{node}/{app}"] = _application(layout, out, seed, until, durable, app, node)
+            apps[f"{node}/{app}"] = application(layout, out, seed, until, durable, app, node)
             apps[f"{node}/{app}"].start()
     return apps
 
 
-def _application(
+def application(
     layout: Layout,
     out: Path,
     seed: int,

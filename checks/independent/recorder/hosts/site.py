@@ -12,9 +12,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from checks.independent.recorder.network import ENTLINK, command
-from checks.independent.recorder.network import Layout as Described
-from checks.independent.recorder.processes import family, send
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.layout import Layout
@@ -22,11 +19,14 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
 from entlink.runtime.takeover import recall
 
+from ..network import ENTLINK, command
+from ..network import Layout as Described
+from ..processes import family, send
 from .firewall import Firewall
 
 *HOSTS, SPARE = (f"127.0.3.{number}" for number in range(1, 6))
 MEMBERS = "etcd0", "etcd1", "etcd2"
-NODES, APPS = "abmz", ("key", "sensor", "group", "gates")
+NODES, ENSEMBLES = "abmz", ("group", "gates")
 PERFECT, REST_S = 1e12, 8
 DECAY_MS = {"a:m": PERFECT, "m:z": PERFECT, "a:b": 500, "b:m": 500, "b:z": 500}
 
@@ -59,15 +59,15 @@ class Site:
             self._ports[name] = f"{ports[n]}, {member.url.rpartition(':')[2]}"
         self._ups: dict[str, subprocess.Popen] = {}
 
-    def create(self, hubs: str) -> None:
-        rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
+    def create(self, hubs: str, apps: list[str]) -> None:
+        rows = (f"{a},{b},20,20,10,100000,0.0005,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
         header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
         (self.out / "links.csv").write_text(header + "".join(rows))
         urls = [member.url for member in self.members.values()]
         comes_true(lambda: all(member.serves() for member in self.members.values()))
         hosts = "--hosts", ",".join(HOSTS), "--standby", SPARE, "--etcd", ",".join(urls)
-        apps = (f"--app={app}" for app in APPS)
-        self.insist("init", str(self.out / "links.csv"), "--tls", *hosts, *apps)
+        options = "--tls", *hosts, *(f"--app={app}" for app in apps)
+        self.insist("init", str(self.out / "links.csv"), *options)
         with Described(self.first).editing() as network:
             network["takeover"]["rest_s"] = REST_S
         self.insist("workers", "3", *hubs)
@@ -83,6 +83,7 @@ class Site:
     def hand_out_credentials(self) -> None:
         """The applications' copies are not rewritten when a node moves."""
         shutil.copytree(self.first / "credentials", self.out / "credentials", dirs_exist_ok=True)
+        shutil.copy(self.first / "network.json", self.out)
 
     def rotate(self, phase: str, but: str = "") -> None:
         self.insist("rotate", phase)

@@ -1,5 +1,6 @@
 """Each fault returns once it has been undone, so no link ever loses both of its disks for good."""
 
+import itertools
 import shutil
 import signal
 import time
@@ -8,10 +9,9 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from checks.independent.recorder.network import command
-from checks.independent.recorder.processes import send
-from checks.independent.recorder.record import Record
-
+from ..network import Layout, command
+from ..processes import send
+from ..record import Record
 from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers
 
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
@@ -27,20 +27,41 @@ class Faults:
         self._site, self._record, self._rng = site, record, rng
         self._ways = ["killed", "paused", *(_CUT_FROM if site.firewall.can_cut else ())]
         self._lost: dict[str, str] = {}
+        self._layout, self._names, self._open = Layout(site.first), itertools.count(), []
 
     def strike(self, kind: str) -> bool:
         """Returns whether the network is whole again."""
         node = self._rng.choice(NODES)
         peer = self._rng.choice(peers(node))
-        self._record.write("fault", what=kind, node=node, peer=peer)
+        self._record.write("strike", what=kind, node=node, peer=peer)
         getattr(self, f"_{kind}")(node, peer)
         self._bring_back_members()
         if is_whole := self._await_health(kind):
             for part in [part for part, host in self._site.hosts().items() if host == SPARE]:
+                self._note_loss_of(part)
                 moved = command(self._site.first, "move", part)
                 self._record.observe("H3 a part moves back", not moved.returncode, moved)
                 is_whole = self._await_health(f"the move of {part}")
+        while self._open:
+            self._record.write("fault_ended", name=self._open.pop())
         return is_whole
+
+    def _note(self, action: str, *targets: str, **details: object) -> None:
+        """Records a fault of each, which lasts until the network is whole again.
+
+        That is longer than any pause, so a pause names no `links_of_worker` that stand still.
+        """
+        for target in targets:
+            self._open.append(name := str(next(self._names)))
+            details["links"] = self._layout.links_of(target)
+            self._record.write("fault", name=name, action=action, target=target, **details)
+
+    def _note_loss_of(self, part: str) -> None:
+        """On its other host, a node has an empty disk or an old one, and a station a new record."""
+        if part in NODES:
+            self._note("wipe", part)
+        else:
+            self._note("kill", part, leaves_truth=True)
 
     def _await_health(self, after: str) -> bool:
         is_whole = comes_true(self._site.is_whole)
@@ -55,6 +76,10 @@ class Faults:
     def _lose_machine(self, machine: str) -> None:
         self._lost[machine] = how = self._rng.choice(self._ways)
         self._record.write("lost", host=machine, how=how)
+        for part in [part for part, host in self._site.hosts().items() if host == machine]:
+            self._note_loss_of(part)
+            if how != "killed":
+                self._note("pause", part, links_of_worker=[])
         if how == "killed":
             self._site.kill(machine)
         elif how == "paused":
@@ -99,6 +124,7 @@ class Faults:
         self._bring_back(host)
 
     def _host_and_restart(self, node: str, peer: str) -> None:
+        self._note("kill", peer, planned=True)
         command(self._site.folder(peer), "stop", peer, "--now")
         host = self._lose(node)
         command(self._site.folder(peer), "start", peer, "--timeout", "1")
@@ -110,6 +136,7 @@ class Faults:
         """Only the lost host has the link's last orders, so the link must wait for it."""
         folder, old = self._site.folder(peer), self._site.out / "old-disk"
         disk = folder / "data" / peer
+        self._note("rollback", peer)
         command(folder, "stop", peer, "--now")
         shutil.copytree(disk, old)
         command(folder, "start", peer)
@@ -129,6 +156,7 @@ class Faults:
 
     def _host_in_upgrade(self, node: str, _: str) -> None:
         log = self._site.out / f"{SPARE}.log"
+        self._note("kill", *self._site.hosts(), planned=True)
         switches = log.read_text().count("Switching")
         with ThreadPoolExecutor() as pool:
             pool.submit(command, self._site.first, "upgrade", "--timeout", "15")
@@ -175,6 +203,7 @@ class Faults:
             if not command(folder, "drain", *words, "--timeout", "8").returncode:
                 self._record.write("drained", links=links)
 
+        self._note("reload", *links)
         self._maybe_lose_a_member()
         with ThreadPoolExecutor() as pool:
             wait([pool.submit(drain)], self._rng.choice([self._rng.uniform(0.5, 2), 10]))
@@ -188,6 +217,7 @@ class Faults:
 
     def _host_in_move(self, node: str, _: str) -> None:
         """The node's host is lost while a move drains it, or just afterwards."""
+        self._note_loss_of(node)
         self._maybe_lose_a_member()
         host, words = self._site.hosts()[node], ("move", node, "--to", SPARE, "--timeout", "8")
         with ThreadPoolExecutor() as pool:
@@ -216,6 +246,7 @@ class Faults:
 
     def _host_in_rotation(self, node: str, _: str) -> None:
         """The lost host misses the last two phases, and returns before its export."""
+        self._note("reload", "*")
         self._site.rotate("prepare")
         self._maybe_lose_a_member()
         host = self._lose(node)
@@ -234,6 +265,7 @@ class Faults:
             self._bring_back(host)
 
     def _workers(self, node: str, _: str) -> None:
+        self._note("kill", node, planned=True)
         command(self._site.first, "workers", self._rng.choice("124"), node)
         command(self._site.folder(node), "restart", node)
 
@@ -244,7 +276,7 @@ class Faults:
             pids = self._site.processes(part)
             pids = self._rng.choice([pids, pids[-1:]])
             pause_s = self._rng.choice([0, 0, 0, 0.1, 1, 1.9, 2.1, 3])
-            self._record.write("part", part=part, pause_s=pause_s, processes=len(pids))
+            self._note("pause" if pause_s else "kill", part, links_of_worker=[])
             send(pids, signal.SIGSTOP if pause_s else signal.SIGKILL)
             if pause_s:
                 time.sleep(pause_s)
@@ -262,6 +294,7 @@ class Faults:
             self._site.start(host)
 
         host, folder = self._site.hosts()[node], self._site.folder(node)
+        self._note("kill", *(part for part, at in self._site.hosts().items() if at == host))
         with TemporaryDirectory() as copies:
             old = shutil.copytree(folder / "versions", Path(copies, "old"))
             for workers in "12":

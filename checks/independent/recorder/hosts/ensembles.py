@@ -1,8 +1,9 @@
-"""One application at every node, which records all that it sends and gets."""
+"""Applications that have a client at every node: one orders groups, and one runs programs."""
 
 import asyncio
 import itertools
 import math
+import signal
 import sys
 from collections.abc import Coroutine
 from contextlib import AsyncExitStack, suppress
@@ -13,53 +14,54 @@ from random import Random
 import msgspec
 
 import entlink
-from checks.independent.recorder.record import Record, now
-from checks.independent.recorder.waits import skip_full_collections, watch_own_loop
 from entlink import GroupFailed, NodeBusy, NodeUnreachable, QubitGone, Refused, Unanswered
 from entlink.client import events
 
+from ..record import Record, now
+from ..waits import skip_full_collections, watch_own_loop
 from .site import NODES, peers
 
 NOT_PLACED, NOT_DONE = (Refused, Unanswered), (NodeBusy, NodeUnreachable)
 LINGER_S = 5
+SWAPPED = {"pairs": 1, "min_fidelity": 0.9, "deadline_ms": 1000, "together": True, "hold_ms": 1500}
 
 
 class Application:
     def __init__(self, out: Path, app: str, seed: int):
         self.out, self.app, self.rng = out, app, Random(f"{seed}{app}")
-        self.record = Record(out / "records", app)
+        self.record = Record(out / "records", app, role="ensemble")
         self.clients: dict[str, entlink.AsyncClient] = {}
         self.heard: dict[str, int] = {}  # No call returns before its client's latest event.
-        self.ids, self.tasks = map(str, itertools.count()), set()
+        self.tasks: set[asyncio.Task] = set()
+        self.legs: dict[str, dict[str, str | None]] = {}  # by name, each end's outcome
+        self.is_over = asyncio.Event()
 
     async def run(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self.is_over.set)
         async with AsyncExitStack() as stack:
             for node in NODES:
                 credential = self.out / "credentials" / node / f"{self.app}.json"
                 client = entlink.AsyncClient(credential, on_event=partial(self.note, node))
                 self.clients[node] = await stack.enter_async_context(client)
                 await client.accept(f"*/{self.app}", bases=[entlink.Z])
-                if self.app != "gates":
+                if self.app == "group":
                     self.spawn(self.receive(node))
             self.spawn(watch_own_loop(self.record))
             skip_full_collections()
             await asyncio.gather(*map(self.repeat, self.jobs()))
             await asyncio.sleep(LINGER_S)
+            await self.look_up_legs()
             for task in self.tasks:
                 task.cancel()
 
     def jobs(self) -> list[partial]:
-        ways = [(node, peer) for node in NODES for peer in peers(node)]
         return {
-            "key": [partial(self.key, *way) for way in ways[::2]],
-            "sensor": [partial(self.sense, *way) for way in ways]
-            + [partial(self.stand, *way) for way in ("ma", "zb")],
             "group": [partial(self.group, node) for node in "bm"],
             "gates": [partial(self.swap), *(partial(self.turn, node) for node in NODES)],
         }[self.app]
 
     async def repeat(self, job: partial) -> None:
-        while not (self.out / "stop").exists():
+        while not self.is_over.is_set():
             with suppress(*NOT_PLACED):
                 await job()
             await asyncio.sleep(self.rng.uniform(0, 0.4))
@@ -75,17 +77,20 @@ class Application:
         write = partial(self.record.write, node=node, peer=order.peer, order=order.name)
         match event:
             case events.OrderAcknowledged():
+                self.legs.setdefault(order.name, {node: None, order.peer: None})
                 write("acknowledged", terms=msgspec.to_builtins(order.terms))
             case events.OrderRefused():
-                write("refused", reason=event.quote.reason)
+                write("refused")
+            case events.OrderUnanswered():
+                write("unanswered")
             case events.OrderEnded(outcome=outcome):
                 chosen = getattr(order, "is_chosen", False)
                 write("outcome", state=outcome.state, reason=outcome.reason, chosen=chosen)
+                self.legs.get(order.name, {})[node] = outcome.state
             case events.PairsVoided():
                 write("void", positions=[*event.positions], in_doubt=event.in_doubt)
             case events.PairsReported(block=block):
                 pairs = {"ids": [*block.ids], "bells": [*block.bells], "at": block.at_ns}
-                pairs["bits"] = [*getattr(block, "outcomes", ())]
                 write("pairs", position=block.position, lost=block.lost, **pairs)
 
     def note_return(self, node: str, blocks) -> None:
@@ -93,51 +98,27 @@ class Application:
             pairs = {"ids": [*block.ids], "bells": [*block.bells]}
             self.record.write("returned", node=node, at=max(block.at_ns, self.heard[node]), **pairs)
 
+    async def look_up_legs(self) -> None:
+        for name, heard in list(self.legs.items()):
+            own, *_ = heard.values()
+            said = {(await self.clients[node].look_up(name)).state for node in heard}
+            holds = said == {own} and {*heard.values()} <= {own, None if own == "failed" else own}
+            self.record.observe("G9 all give a leg's outcome", holds, (name, heard, said))
+
     async def receive(self, node: str) -> None:
-        client = self.clients[node]
         while True:
-            if self.app == "group":
-                group = await client.receive_group(provisional=True)
-                self.note_return(node, group.blocks)
-                self.spawn(self.use_group(node, group))
-            else:
-                self.spawn(self.read(node, await client.receive()))
+            group = await self.clients[node].receive_group(provisional=True)
+            self.note_return(node, group.blocks)
+            self.spawn(self.use_group(node, group))
 
     async def read(self, node: str, order) -> None:
-        periods = []
         async for block in order:
-            if order.terms.mode == "keep":
-                self.note_return(node, [block])
-                periods += [block.period] * (block.period is not None)
-                self.spawn(self.measure(node, block))
-        await order.outcome()
-        if order.terms.periods:
-            self.record.write("periods", node=node, order=order.name, periods=periods)
+            await self.measure(node, block)
 
     async def measure(self, node: str, block) -> None:
         with suppress(*NOT_DONE):
             if not block.lost:
-                bits = await self.clients[node].measure(block)
-                self.record.write("bits", node=node, ids=[*block.ids], bits=[*bits])
-
-    async def place(self, node: str, peer: str, terms: entlink.Terms):
-        own_id = next(self.ids)
-        name = f"{node}/{self.app}/{own_id}"
-        self.record.write("submit", order=name, node=node, peer=peer, ms=terms.deadline_ms)
-        return await self.clients[node].create(peer, self.app, terms, id=own_id, bases=[entlink.Z])
-
-    async def key(self, node: str, peer: str) -> None:
-        terms = entlink.Terms("measure", self.rng.choice([20, 300]), 0.9, 120_000)
-        await self.read(node, await self.place(node, peer, terms))
-
-    async def sense(self, node: str, peer: str) -> None:
-        pairs, deadline_ms = self.rng.choice([1, 4]), self.rng.choice([200, 1000, 8000])
-        terms = entlink.Terms("keep", pairs, 0.9, deadline_ms, self.rng.random() < 0.5, 50)
-        await self.read(node, await self.place(node, peer, terms))
-
-    async def stand(self, node: str, peer: str) -> None:
-        terms = entlink.Terms.standing(1, 0.9, 250, 40, deadline_ms=90_000)
-        await self.read(node, await self.place(node, peer, terms))
+                await self.clients[node].measure(block)
 
     async def group(self, node: str) -> None:
         terms = {"pairs": self.rng.choice([2, 8]), "min_fidelity": self.rng.choice([0.9, 0.96])}
@@ -149,7 +130,8 @@ class Application:
             name, result = group.name, "Group"
         except (GroupFailed, *NOT_PLACED) as error:
             name, result = getattr(error, "group", None) or error.order, type(error).__name__
-        self.record.write("call", node=node, name=name, asked=asked, result=result, **terms)
+        terms |= {"asked": asked, "peers": peers(node)}
+        self.record.write("call", node=node, name=name, result=result, **terms)
         if group:
             await self.use_group(node, group)
 
@@ -192,7 +174,7 @@ class Application:
 
     async def pair_with(self, peer: str) -> list:
         """Both halves of a pair between the hub and the peer, or fewer."""
-        order = await self.place("m", peer, entlink.Terms("keep", 1, 0.9, 1000, True, 1500))
+        order = await self.clients["m"].create_keep(peer, self.app, **SWAPPED)
         halves = [half async for block in self.first(order) for half in block]
         with suppress(entlink.NoOrder):
             while (theirs := await self.clients[peer].receive(timeout_s=1)).name != order.name:
