@@ -11,7 +11,7 @@ from threading import Thread
 import pytest
 
 from entlink import Client, EntlinkError, Reason, Refused
-from entlink.cli import steering
+from entlink.cli import restart, steering
 from entlink.runtime.config.export import export_host
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
@@ -64,6 +64,27 @@ def test_standing_orders_whose_holds_overlap_do_not_keep_a_node_from_restarting(
             read(bob.receive())
         eventually(lambda: operator.inspect().links[0].held_qubits > 1)
         assert command(cluster.layout, "restart", "b") == 0
+
+
+def test_all_running_nodes_restart_but_never_two_neighbours_at_once(make_cluster, monkeypatch):
+    def have_it_end(layout, node, wish):
+        overlaps.append({node, *busy})
+        busy.add(node)
+        return real(layout, node, wish)
+
+    def await_links(layout, args, down):
+        down = await_really(layout, args, down)
+        busy.remove(args.node)
+        return down
+
+    real, await_really, busy, overlaps = steering.have_it_end, restart._await_links, set(), []
+    monkeypatch.setattr(steering, "have_it_end", have_it_end)
+    monkeypatch.setattr(restart, "_await_links", await_links)
+    monkeypatch.setattr(restart.os, "sched_getaffinity", lambda _: range(64))
+    before = (cluster := make_cluster()).supervisor.pids()
+    assert command(cluster.layout, "restart", "--all") == 0
+    assert {part for part, _ in before.items() - cluster.supervisor.pids().items()} == {*"abc"}
+    assert overlaps[2:] == [{"b"}] and set().union(*overlaps[:2]) == {"a", "c"}
 
 
 def test_a_drain_outlasts_a_crash(cluster):
@@ -133,10 +154,10 @@ def test_a_restart_that_a_signal_ends_leaves_no_drain(cluster, number):
     words = sys.executable, "-m", "entlink", "restart", "b", "--dir", cluster.layout.directory
     with clients(cluster) as (alice, bob, operator):
         next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
-        with subprocess.Popen(["env", "--default-signal", *words]) as restart:
+        with subprocess.Popen(["env", "--default-signal", *words]) as process:
             eventually(lambda: operator.inspect().draining)
-            restart.send_signal(number)
-        assert (restart.returncode, operator.inspect().draining) == (128 + number, False)
+            process.send_signal(number)
+        assert (process.returncode, operator.inspect().draining) == (128 + number, False)
 
 
 def test_a_restore_that_gives_up_leaves_a_drain_that_was_kept_meanwhile(cluster):

@@ -1,26 +1,64 @@
-"""Restart a node on this machine without failing an order.
+"""Restart a node on this machine without failing an order, or all of them in turn.
 
 The node drains itself and stops, and `entlink up` or systemd starts it again. This command waits
 until the links that were serving serve again. Measured orders carry on by themselves.
 """
 
 import argparse
+import os
 import time
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
 from entlink import Client
 from entlink.cli import steering
 from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory, layout_of
+from entlink.model.names import link_name
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
 from entlink.runtime.parts.desk import StopWish
 
+_CPUS_A_RESTART = 4
+"""A node that starts on a full machine stays away for longer."""
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    steering.add_node_options(parser)
+    which = parser.add_mutually_exclusive_group(required=True)
+    which.add_argument("node", nargs="?")
+    which.add_argument("--all", action="store_true", help="each node that runs from this folder")
+    add_directory(parser)
+    steering.add_timeout(parser)
 
 
 def run(args: argparse.Namespace) -> int:
+    print(_restart_all(args) if args.all else _restart(args))
+    return 0
+
+
+def _restart_all(args: argparse.Namespace) -> str:
+    """A few restart at once, but no two neighbours. After a failure, no more begin."""
+    network = load_network(layout := layout_of(args))
+    if not (due := [node for node in network.nodes if locks.is_running(layout, node)]):
+        raise CommandError(f"no node runs from {args.dir}: do this on each host")
+    count, at_once = len(due), max(len(os.sched_getaffinity(0)) // _CPUS_A_RESTART, 1)
+    busy: dict[Future[str], str] = {}
+    with ThreadPoolExecutor(at_once) as threads:
+        while due or busy:
+            for node in list(due):
+                links = (link_name(node, other) for other in busy.values())
+                if len(busy) < at_once and network.links.keys().isdisjoint(links):
+                    due.remove(node)
+                    own = argparse.Namespace(**vars(args) | {"node": node})
+                    busy[threads.submit(_restart, own)] = node
+            for restart in wait(busy, return_when=FIRST_COMPLETED).done:
+                del busy[restart]
+                print(restart.result(), flush=True)
+    return f"All {count} have restarted."
+
+
+def _restart(args: argparse.Namespace) -> str:
     layout = steering.own_layout(args)
     node = args.node
     with steering.alone(layout, args):
@@ -30,14 +68,13 @@ def run(args: argparse.Namespace) -> int:
             already_down, run = _unready_peers(client), client.inspect().run
     steering.have_it_end(layout, node, StopWish(args.timeout))
     steering.await_start(layout, args)
-    if down := _await_links(layout, args, already_down):
-        print(f"Its links to {', '.join(sorted(down))} are down.")
+    down = ", ".join(sorted(_await_links(layout, args, already_down)))
     with steering.operator(args) as client:
         if (report := client.inspect()).run == run:
             raise CommandError(f"{node} has not restarted: see its log")
     state = "runs again, and stays drained" if report.draining else "serves again"
-    print(f"{node} {state}{' until it has moved' if report.is_moving else ''}.")
-    return 0
+    state += " until it has moved" * report.is_moving
+    return f"{node} {state}." + f" Its links to {down} are down." * bool(down)
 
 
 def _await_links(layout: Layout, args: argparse.Namespace, already_down: set[str]) -> set[str]:
