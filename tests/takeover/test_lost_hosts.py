@@ -11,12 +11,13 @@ from entlink.runtime import linux
 from entlink.runtime.config import publishing
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.runtime.parts import locks
 from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.hosts import as_0_5_0_left_it, leave_mark
-from tests.support.sites import SPARE, A, B, C
+from tests.support.sites import AN_HOUR, SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
 
 TRIANGLE = CHAIN | {("a", "c"): FAST}
@@ -73,6 +74,22 @@ def test_a_lease_lapses_by_itself(make_site):
     site = make_site(lease_s=2)
     site.kill(B)
     eventually(lambda: B not in site.board.notices().leased)
+
+
+def test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_lease(make_site):
+    def cut_off_from(*hosts):
+        for host in hosts:
+            site.running[host].set_faults([Fault(0, UNREACHABLE, C, AN_HOUR)], linux.now_ns())
+
+    site = make_site(lease_s=10)
+    await_link(site.first, "b", "c")
+    cut_off_from(SPARE, B)
+    eventually(lambda: all(site.board.notices().reports[at].silent == [C] for at in (SPARE, B)))
+    assert rules.obstacles(site.latest, site.board.notices()) == {}
+    cut_off_from(A)
+    eventually(lambda: site.latest.nodes["c"].host == SPARE)
+    await_link(site.first, "b", "c")
+    eventually(lambda: not site.running[C].pids())
 
 
 def test_a_paused_host_wakes_up_as_the_standby(make_site):

@@ -78,8 +78,34 @@ def test_a_take_over_empties_the_host_and_needs_no_new_secret_or_port(seed, spar
     assert spares or max(Counter(at.host for at in after.nodes.values()).values()) <= 7
 
 
+def keep_lease(notices, hearers):
+    notices.leased.add(LOST)
+    for host in HOSTS[: 1 + hearers]:
+        notices.reports[host].silent.clear()
+
+
+@pytest.mark.parametrize("hearers", range(8))
+def test_a_lease_counts_unless_most_hosts_find_its_holder_silent(hearers):
+    keep_lease(notices := notices_without(network := drawn(0), LOST), hearers)
+    is_lost = 2 * (len(network.hosts) - 1 - hearers) > len(network.hosts)
+    assert taken(network, notices) == network.parts_on(LOST) * is_lost
+    assert (LOST in rules.current_reports(network, notices)) != is_lost
+
+
+def test_the_last_report_of_a_host_without_a_lease_is_no_vote():
+    keep_lease(notices := notices_without(network := drawn(0), LOST), 3)
+    notices.leased.remove(HOSTS[-1])
+    assert LOST not in rules.lapsed_hosts(network, notices)
+
+
+def test_no_part_goes_to_a_standby_that_is_lost_too_but_has_its_lease():
+    notices = notices_without(network := drawn(0), LOST, SPARE)
+    notices.leased.update(network.hosts)
+    assert taken(network, notices) == []
+
+
 OBSTACLES = {
-    "it has a lease": lambda notices: notices.leased.add(LOST),
+    "it has a lease, and half of all hosts hear it": lambda notices: keep_lease(notices, 4),
     "it was stopped cleanly": lambda notices: notices.resting.add(LOST),
     "it has never reported": lambda notices: notices.reports.pop(LOST),
     "it answers probes": lambda notices: notices.reports[SPARE].silent.clear(),

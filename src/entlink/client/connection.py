@@ -1,6 +1,7 @@
 """Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
@@ -18,7 +19,8 @@ from entlink.client.timer import start_chore, timers_of
 from entlink.model.time import NEVER
 from entlink.system.clock import IS_STEADY, clock_name, now_ns
 
-REDIAL_S = 0.1
+REDIAL_S, _FIRST_REDIAL_S = 0.1, 0.015
+"""A node that has just died is soon back, so the pause grows with its absence."""
 DIAL_TIMEOUT_S = 3.0
 """For each of the node's addresses."""
 DIALS_PER_TURN = 16
@@ -231,20 +233,22 @@ class Connection:
 
     async def _keep_dialling(self, resolver: dialling.BackgroundResolver) -> None:
         """Dial one host until the client is rejected, or has a new credential."""
-        credential = self.session.credential
+        credential, lost_at_s = self.session.credential, -math.inf
         while not self.session.rejection and self.session.credential is credential:
             async with self._dial_queue:  # not held while dialling: a silent node delays no other
                 await asyncio.sleep(0)
             self._has_dialled.set()
-            next_dial = self._loop.time() + REDIAL_S
+            dialled_s = self._loop.time()
+            pause_s = min(max((dialled_s - lost_at_s) / 5, _FIRST_REDIAL_S), REDIAL_S)
             try:
                 for address in await resolver.addresses():
                     if await self._stay_connected(resolver, address):
+                        lost_at_s, pause_s = self._loop.time(), REDIAL_S
                         break
             except Exception as error:
                 self._trouble = str(error)
             now = self._loop.time()
-            await asyncio.sleep(resolver.redials.book(max(next_dial, now)) - now)
+            await asyncio.sleep(resolver.redials.book(max(dialled_s + pause_s, now)) - now)
             self._reload_credential()
 
     async def _stay_connected(

@@ -24,6 +24,8 @@ from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 KNOCK_EVERY_S = 0.5
+_KNOCKS_WHILE_AWAY = 12
+"""It knocks so many times as often while it has no connection."""
 ANSWER_WITHIN_S = 3.0
 REACH_WITHIN_S, LOOK_FOR_S = 0.25, 1.0
 """A new client waits so long to reach its node's other host, and then for a welcome there."""
@@ -88,7 +90,8 @@ class _Door:
                     else:  # A new client waits for this knock.
                         self._unreached = loop.call_later(REACH_WITHIN_S, self.was_tried.set)
                     self.found = await self._knock(who)
-                    self._due_s = loop.time() + KNOCK_EVERY_S
+                    haste = 1 if session.connected else _KNOCKS_WHILE_AWAY
+                    self._due_s = loop.time() + KNOCK_EVERY_S / haste
                     self.was_tried.set()
                 if self.found > session.incarnation:
                     self._street.hurry()

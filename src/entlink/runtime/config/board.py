@@ -219,11 +219,13 @@ class Board:
         head: Revision,
         *,
         lost: Collection[str] = (),
+        leased: Collection[str] = (),
         taken: Collection[str] = (),
         wished: Move | None = None,
     ) -> bool:
         """Make it the latest, unless `head` no longer is, or a `lost` host has come back.
 
+        Those of them that are `leased` are lost in spite of that.
         A move is added only while its wish is unchanged.
         """
         head_key, number = f"{self._prefix}notices/head", version.revision.number
@@ -241,9 +243,9 @@ class Board:
             lease = self._etcd.grant(self.settings.rest_s)
             puts.append(self._notice(f"cooling/{number}", sorted(taken), lease))
         none_new = {}  # A test for each host could pass etcd's limit on operations.
-        for folder in ("leases", "resting") if lost else ():
+        for folder, known in (("leases", leased), ("resting", ())) if lost else ():
             present = self._etcd.keys(prefix := f"{self._prefix}notices/{folder}/")
-            if present.keys() & lost:
+            if (present.keys() & lost).difference(known):
                 return False
             none_new[prefix] = max(present.values(), default=0)
         if is_added := self._etcd.change(puts, {head_key: sealed} | self._as_is(wished), none_new):

@@ -230,8 +230,10 @@ class Fleet:
         """Take on the version that the warden has put in memory."""
         running = list(self._children)
         self.rearrange()
-        concerned, self._told = concerned_parts(self._told, self._network), self._network
-        self._news.add([part for part in running if part in concerned], linux.now_ns())
+        old, self._told = self._told, self._network
+        concerned = filter(concerned_parts(old, self._told).__contains__, running)
+        is_move = old.incarnations != self._told.incarnations
+        self._news.add([*concerned], linux.now_ns(), is_move=is_move)
 
     def rearrange(self) -> list[str]:
         """Stop the parts that left the network file, and start new and failed ones afresh.

@@ -12,7 +12,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.processors import processor_of
 
 _GAP_ON_ONE_CPU_NS = 50 * MS
-_ALL_WITHIN_NS = 500 * MS
+_ALL_WITHIN_NS, _OF_A_MOVE_WITHIN_NS = 500 * MS, 80 * MS
 """The parts that have moved take about as long to start."""
 _CHANGED_BY_MOVES = (
     *("nodes", "stations", "processors", "recorders"),
@@ -46,10 +46,11 @@ class News:
         self._longest_gap_ns = self._gap_ns = int(_GAP_ON_ONE_CPU_NS / cpus)
         self._untold: list[str] = []
 
-    def add(self, parts: Collection[str], now: int) -> None:
+    def add(self, parts: Collection[str], now: int, *, is_move: bool) -> None:
         self._untold = list(dict.fromkeys([*self._untold, *parts]))
         if self._untold:
-            self._gap_ns = min(self._longest_gap_ns, _ALL_WITHIN_NS // len(self._untold))
+            within_ns = _OF_A_MOVE_WITHIN_NS if is_move else _ALL_WITHIN_NS
+            self._gap_ns = min(self._longest_gap_ns, within_ns // len(self._untold))
             self.due_at = now
 
     def take_due(self, now: int) -> list[str]:

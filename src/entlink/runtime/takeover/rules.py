@@ -17,19 +17,27 @@ from entlink.wire.client_messages import LinkReport
 
 
 def lapsed_hosts(network: Network, notices: Notices) -> set[str]:
-    """The hosts that have parts to lose and no lease, and were not stopped cleanly just now."""
-    if not (absent := network.hosts.keys() - notices.leased - notices.resting):
+    """The hosts that have parts to lose, do not count as running, and did not just stop cleanly."""
+    if not (absent := network.hosts.keys() - _running(network, notices) - notices.resting):
         return absent
     return absent & {part.host for part in network.parts.values() if part.standby}
 
 
+def _running(network: Network, notices: Notices) -> set[str]:
+    """A lease does not count while most hosts find its holder silent, as it lapses too slowly."""
+    leased = notices.leased & network.hosts.keys()
+    reports = (report for host, report in notices.reports.items() if host in leased)
+    votes = Counter(host for report in reports for host in report.silent)
+    return {host for host in leased if 2 * votes[host] <= len(network.hosts)}
+
+
 def current_reports(network: Network, notices: Notices) -> dict[str, HostReport]:
-    """The reports of the hosts that have a lease and this version."""
-    revision = network.revision.without_ancestors()
+    """The reports of the hosts that run, and have this version."""
+    revision, running = network.revision.without_ancestors(), _running(network, notices)
     return {
         host: report
         for host, report in notices.reports.items()
-        if host in notices.leased and host in network.hosts and report.revision == revision
+        if host in running and report.revision == revision
     }
 
 
@@ -77,7 +85,7 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
     """What keeps each part of a lapsed host from being taken over, or None if nothing does."""
     lapsed, reports = lapsed_hosts(network, notices), current_reports(network, notices)
     parts = {name: part for name, part in network.parts.items() if part.host in lapsed}
-    if 2 * len(notices.leased & network.hosts.keys()) < len(network.hosts):
+    if 2 * len(_running(network, notices)) < len(network.hosts):
         return dict.fromkeys(parts, "most hosts have no lease")
     witnessed = _witnessed_parts(network, reports)
     load = Counter(node.host for node in network.nodes.values())

@@ -26,7 +26,7 @@ from entlink.runtime.takeover import recall, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.moves import Moves
-from entlink.runtime.takeover.probes import Probes
+from entlink.runtime.takeover.probes import LOST_AFTER_S, SUSPECT_AFTER_S, Probes
 from entlink.runtime.takeover.returns import Returns
 from entlink.runtime.takeover.room import Room
 from entlink.runtime.takeover.timers import Timers
@@ -35,13 +35,11 @@ from entlink.runtime.takeover.witnesses import Witnesses
 from entlink.wire import header
 
 POLL_S = 0.25
-HURRIED_POLL_S = 0.05
-HURRY_FOR_S = 2.0
-"""Once a host is missing, each poll on the way to a take-over adds to the outage."""
+HURRIED_POLL_S = 0.02
 GATHER_FOR_S = 0.7
 """A standby waits this long for all hosts' reports, so that one version moves all the parts."""
-ASK_AHEAD_S = 0.5
-"""The witnesses are asked this long before a silent host's lease is due to lapse."""
+SHORTEST_LEASE_S = 2
+"""A host with a longer lease may also be silent for that much longer."""
 RENEWALS_A_LEASE = 5
 _TRUST_FILES = "If its folder has not been restored, run `entlink takeover trust-files` there"
 
@@ -68,8 +66,15 @@ class Warden:
         self._layout, self._options, self._host = layout, options, (host := options.host)
         self._tell_supervisor = partial(os.kill, os.getppid())
         self._custody = Custody(layout, host, self._tell_supervisor)
+        self._wake = partial(os.kill, os.getpid(), control.READ_SCHEDULE)
+        entry = self._network.hosts.get(host)
+        self._address = own = Endpoint(host, entry.port if entry else 0)
+        self._cuts = InjectedCuts(options.schedule_file)
+        keys = HostsKeys.load(layout, self._network)
+        self._probes = Probes(own, keys, self._cuts.hides, self._wake)
+        self._aim_probes()  # It answers before etcd's library is loaded, which takes long.
         self._board = self._new_board()
-        self._witnesses = Witnesses(layout, self._network, host, set())
+        self._witnesses = Witnesses(layout, self._network, host, set(), self._wake)
         self._returns = Returns(layout, host)
         self._moves = Moves(layout, host, self._custody)
         self._upgrades = Upgrades(layout, host)
@@ -78,18 +83,16 @@ class Warden:
         self._marks = application_ids.unlisted_marks(layout, self._network)
         self._lease = 0
         self._lapsed: set[str] = set()
-        self._renewed_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
+        self._renewed_at_s = self._lapsed_at_s = 0.0
         self._fetched: Revision | None = None
         self._trouble = ""
-        entry = self._network.hosts.get(host)
-        self._address = own = Endpoint(host, entry.port if entry else 0)
-        self._cuts = InjectedCuts(options.schedule_file)
-        self._probes = Probes(own, self._board.keys, self._network.revision, self._cuts.hides)
-        self._aim_probes()
 
     @property
     def pause_s(self) -> float:
-        return HURRIED_POLL_S if time.monotonic() < self._hurry_until_s else POLL_S
+        """For a moment after a host is lost, each poll adds to the outage."""
+        silences_s = map(self._probes.silence_s, self._probes.wards)
+        is_urgent = any(0 <= each - LOST_AFTER_S < GATHER_FOR_S for each in silences_s)
+        return HURRIED_POLL_S if is_urgent else POLL_S
 
     @property
     def has_new_port(self) -> bool:
@@ -233,7 +236,7 @@ class Warden:
             holds=custody.holds(),
             incarnations=custody.incarnations(),
             missing=missing if witnesses.have_all_answered else [],
-            silent=[host for host in missing if self._probes.has_been_silent(host)],
+            silent=[host for host in missing if self._probes.silence_s(host) >= SUSPECT_AFTER_S],
             whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole),
             removal_marks=self._marks,
             trial=self._upgrades.trial,
@@ -245,10 +248,7 @@ class Warden:
         network, hosts = self._network, set(self._network.hosts)
         if self._custody.is_confirmed:
             hosts = {part.host for part in network.parts.values() if part.standby}
-        self._probes.revision = network.revision
-        self._probes.targets = {
-            host: Endpoint(host, network.hosts[host].port) for host in hosts - {self._host}
-        }
+        self._probes.aim(network, hosts)
 
     # Other hosts
 
@@ -257,28 +257,27 @@ class Warden:
         lapsed = rules.lapsed_hosts(network, notices) - {self._host}
         lapsed -= {host for host in lapsed if self._rest_if_stopped(host)}
         if new := (lapsed - self._lapsed) & notices.reports.keys():
-            log.warning("the lease of %s has lapsed", ", ".join(sorted(new)))
+            log.warning("%s seems lost", ", ".join(sorted(new)))
             self._lapsed_at_s = time.monotonic()
         self._lapsed = lapsed
-        silence_s = self._board.settings.lease_s - ASK_AHEAD_S
-        is_silent = self._probes.has_been_silent
-        missing = lapsed | {host for host in notices.leased if is_silent(host, silence_s)}
+        heard = notices.leased & self._probes.heard.keys()  # A firewall may hide any other.
+        missing = lapsed | {at for at in heard if self._is_silent(at, SUSPECT_AFTER_S, notices)}
         self._end_long_leases(notices, missing)
-        if new or missing - known.missing:
-            self._hurry_until_s = time.monotonic() + HURRY_FOR_S
         if (missing, network.revision) != (known.missing, known.revision):
-            self._witnesses = Witnesses(self._layout, network, self._host, missing)
+            self._witnesses = Witnesses(self._layout, network, self._host, missing, self._wake)
         self._witnesses.ask_if_due()
+
+    def _is_silent(self, host: str, for_s: float, notices: Notices) -> bool:
+        patience = self._board.settings.lease_s / SHORTEST_LEASE_S if host in notices.leased else 1
+        return self._probes.silence_s(host) >= for_s * patience
 
     def _end_long_leases(self, notices: Notices, missing: set[str]) -> None:
         """etcd grants no lease under 1.5 election timeouts, so a standby ends it on time."""
         board, lease_s = self._board, self._board.settings.lease_s
-        if not (silent := missing & notices.leases.keys()):
-            return
-        wards = {part.host for part in self._network.parts.values() if part.standby == self._host}
-        for lease in (notices.leases[host] for host in silent & wards):
-            if board.unrenewed_s(lease) >= lease_s:
-                board.revoke(lease)
+        for host in missing & self._probes.wards & notices.leases.keys():
+            is_overdue = self._probes.silence_s(host) >= lease_s
+            if is_overdue and board.unrenewed_s(notices.leases[host]) >= lease_s:
+                board.revoke(notices.leases[host])
 
     def _rest_if_stopped(self, host: str) -> bool:
         """Record a clean stop of which etcd has not heard. Returns whether there was one."""
@@ -288,20 +287,26 @@ class Warden:
         return left_s >= 1
 
     def _take_over(self, notices: Notices) -> None:
-        """Any of the standbys concerned adds the version for them all."""
+        """Any of the standbys concerned adds the version for them all.
+
+        The reports may be old, so its own probes have the last word.
+        """
         network = self._network
         if not self._lapsed or self._awaits_reports(notices):
             return
         parts = network.parts
         taken = [name for name, why in rules.obstacles(network, notices).items() if why is None]
-        if any(parts[name].standby == self._host for name in taken):
-            lost = sorted({parts[name].host for name in taken})
+        taken = [n for n in taken if self._probes.silence_s(parts[n].host) >= SUSPECT_AFTER_S]
+        lost = sorted({parts[name].host for name in taken})
+        is_due = all(self._is_silent(host, LOST_AFTER_S, notices) for host in lost)
+        if is_due and any(parts[name].standby == self._host for name in taken):
             version = Version.of(rules.after_take_over(network, notices, taken))
-            if self._board.append(version, notices.head, lost=lost, taken=taken):
+            leased = notices.leased.intersection(lost)
+            if self._board.append(version, notices.head, lost=lost, leased=leased, taken=taken):
+                self._adopt(version)
                 log.warning(
                     "takes %d parts from %s: %s", len(taken), ", ".join(lost), " ".join(taken)
                 )
-                self._adopt(version)
 
     def _awaits_reports(self, notices: Notices) -> bool:
         reports = rules.current_reports(self._network, notices).values()

@@ -1,5 +1,6 @@
 """Finds the links of a lost host whose whole history a running node of this host has."""
 
+from collections.abc import Callable
 from functools import partial
 
 from entlink.model.names import ends_of, link_name
@@ -15,7 +16,15 @@ ASK_EVERY_S = 2.0
 class Witnesses:
     """One inquiry, which lasts while the same hosts are missing."""
 
-    def __init__(self, layout: Layout, network: Network, host: str, missing: set[str]) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        network: Network,
+        host: str,
+        missing: set[str],
+        on_all: Callable[[], object],
+    ) -> None:
+        self._on_all = on_all
         self.missing = missing
         self.revision = network.revision
         self.whole: dict[str, list[str]] = {}
@@ -37,3 +46,5 @@ class Witnesses:
     def _hear(self, report: Report) -> None:
         whole = (link_name(report.node, end.peer) for end in report.links if end.has_whole_history)
         self.whole = self.whole | {report.node: sorted(self._links.intersection(whole))}
+        if self.have_all_answered:
+            self._on_all()
