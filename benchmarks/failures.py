@@ -275,7 +275,8 @@ async def restart(stage):
     since_s = time.monotonic()
     await asyncio.to_thread(subprocess.run, words, check=True, stdout=subprocess.DEVNULL)
     print(f"all {len(stage.network.nodes)} nodes restarted in {time.monotonic() - since_s:.0f} s")
-    stage.note("meanwhile (aim: none failed, 99.5% fulfilled)", since_s)
+    await asyncio.sleep(since_s + stage.args.restart_s - time.monotonic())
+    stage.note("meanwhile (aim: none failed, and 99.5% of two minutes' orders)", since_s)
 
 
 async def lose(stage, count, number):
@@ -401,7 +402,7 @@ def main():
     )
     parser.add_argument("events", nargs="*", metavar="EVENT", default=list(EVENTS))
     defaults = {"scale": 1.0, "trials": 5, "seed": 1, "probed-links": 24}
-    defaults |= {"hub-links": 8, "archive": 1_000_000, "clients": 10_000}
+    defaults |= {"hub-links": 8, "archive": 1_000_000, "clients": 10_000, "restart-s": 120}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     args = parser.parse_args()

@@ -51,8 +51,9 @@ def credential_of(site, app="alice", node="b"):
 def test_a_node_saves_a_revocation_that_its_host_does_not_hear_of(site, capsys, action, workers):
     assert command(site.first, "workers", workers, "b") == 0
     assert command(site.layout(B), "restart", "b") == 0
+    site.kill(SPARE)  # It would take the host over.
     revoked, warden = credential_of(site), cut_off_from_etcd(site, B)
-    site.lapse(B)
+    site.lapse(B, SPARE)
     with Client(revoked, timeout_s=PATIENCE_S) as connected:
         assert f"The nodes on {B} have been told" in site.said(
             capsys, "app", action, "alice", status=0

@@ -5,6 +5,7 @@ from collections import defaultdict
 from copy import copy
 from dataclasses import dataclass, field
 from functools import cached_property
+from operator import itemgetter
 
 from .waits import Waits
 
@@ -55,7 +56,9 @@ class Client:
         return before == [True] and all(has for at, has in self.connections if start <= at <= end)
 
     def stalled_for(self, start: int, end: int, at_least: int = 0) -> int:
-        spans = [(a, b) for a, b in self.stalls if b > start and a < end and b - a >= at_least]
+        first = bisect(self.stalls, start, key=itemgetter(1))
+        near = self.stalls[first : bisect(self.stalls, end, key=itemgetter(0))]
+        spans = [(a, b) for a, b in near if b - a >= at_least]
         return sum(min(b, end) - max(a, start) for a, b in spans)
 
 

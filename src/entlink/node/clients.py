@@ -32,6 +32,7 @@ from entlink.wire.client_messages import (
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
+AMPLE_SEATS = 2048
 _PLACE_KEPT_NS = 5 * SECOND
 _REPLACED = Error("busy", "this client has connected again")
 
@@ -129,10 +130,10 @@ class Clients(metaclass=Slotted):
         return None
 
     def _has_seat(self, hello: Hello) -> bool:
-        """No application takes more connections than it leaves free."""
+        """No application takes more connections than it leaves free, unless it leaves many."""
         own = self._by_app.get(hello.app, {})
         free = self.config.max_clients - sum(map(len, self._by_app.values()))
-        return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
+        return hello.client in own or free > AMPLE_SEATS or len(own) < max(free, ALWAYS_SEATED)
 
     def _welcome(
         self, connection: ClientConnection, hello: Hello, digest: bytes

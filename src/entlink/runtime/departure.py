@@ -25,7 +25,8 @@ from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import Report
 
-POLL_S = 0.05
+POLL_S = 0.004, 0.05
+"""The pause grows with the wait, as the nodes refuse orders meanwhile."""
 NEIGHBOURS_ANSWER_S = 0.5
 READY_FOR_S = 1
 """A node that is ready stays paused this long for one that is late."""
@@ -94,6 +95,7 @@ class Departure:
 
     def _await_rest(self, check: Callable[[], object]) -> list[Report]:
         self._deepen(Depth.DRAINED)
+        began_s = time.monotonic()
         while True:
             check()
             reports = [self._report(node) for node in self._nodes]
@@ -104,14 +106,11 @@ class Departure:
                 if self._depth == self._goal:
                     return reports
                 self._deepen(Depth(self._depth + 1))
-            elif time.monotonic() <= self._give_up_s:
-                time.sleep(POLL_S)
-            elif not self._give_up_outcomes(reports):
-                left = next((each for each in found if each and each != [_SETTLING]), None)
-                if left:
-                    why = ", ".join(left[:_MAX_NAMED])
-                    raise NetworkError(f"after {self._timeout_s:g} s {why}")
-                time.sleep(POLL_S)
+                continue
+            is_over = time.monotonic() > self._give_up_s and not self._give_up_outcomes(reports)
+            if is_over and (left := next((at for at in found if at and at != [_SETTLING]), None)):
+                raise NetworkError(f"after {self._timeout_s:g} s {', '.join(left[:_MAX_NAMED])}")
+            time.sleep(min(POLL_S[0] + (time.monotonic() - began_s) / 5, POLL_S[1]))
 
     def _deepen(self, depth: Depth) -> None:
         self._depth = depth

@@ -60,7 +60,7 @@ class Site:
         self._ups: dict[str, subprocess.Popen] = {}
 
     def create(self, hubs: str, apps: list[str]) -> None:
-        rows = (f"{a},{b},20,20,10,100000,0.0005,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
+        rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
         header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
         (self.out / "links.csv").write_text(header + "".join(rows))
         urls = [member.url for member in self.members.values()]

@@ -29,7 +29,7 @@ from entlink.runtime.io.tls import TlsFilter
 from entlink.runtime.io.udp import Place, socket_at
 from entlink.runtime.linux import now_ns
 
-MAX_CONNECTIONS = 4096
+MAX_CONNECTIONS = 20_480
 RESERVED_FILES = 128
 """Descriptors that clients must leave for the ledger, the log and reloads."""
 ACCEPTS_PER_TURN = 8

@@ -29,7 +29,7 @@ SUSPECT_AFTER_S, LOST_AFTER_S = 0.3, 0.8
 """They run from the first probe without an answer. journal/moves_model.py checks both."""
 _CALM_ROUNDS = 5
 """A host that answers is asked only this often, unless the asker stands by for it."""
-_WARDS_A_ROUND, _HOPE_S = 4, 2
+_WARDS_A_ROUND, _HOPE_S = 8, 2
 _FAREWELLS = 3
 _PURPOSE = "probe"
 _MAX_BYTES = 1024
