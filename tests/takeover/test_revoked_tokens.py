@@ -51,9 +51,9 @@ def credential_of(site, app="alice", node="b"):
 def test_a_node_saves_a_revocation_that_its_host_does_not_hear_of(site, capsys, action, workers):
     assert command(site.first, "workers", workers, "b") == 0
     assert command(site.layout(B), "restart", "b") == 0
-    site.kill(SPARE)  # It would take the host over.
+    site.board._etcd.change([site.board._notice("cooling/0", site.latest.parts_on(B))], {})
     revoked, warden = credential_of(site), cut_off_from_etcd(site, B)
-    site.lapse(B, SPARE)
+    site.lapse(B)  # Its parts stay, as if they had just been taken over.
     with Client(revoked, timeout_s=PATIENCE_S) as connected:
         assert f"The nodes on {B} have been told" in site.said(
             capsys, "app", action, "alice", status=0
