@@ -38,12 +38,12 @@ def lacks_word(end: End, name: str, since: int, opened: int = 0) -> bool:
     """Whether an order that this end lacks may have existed at that time all the same.
 
     A removed link may have no peer to ask, and admits no orders that this end could miss. But
-    an order that was `opened` after all that this disk has shows that the disk is old. The
-    network file may then be old too, and the link serving.
+    an order that was `opened` after all that this disk has shows that the disk is old, unless its
+    ticket is in doubt. The network file may then be old too, and the link serving.
     """
     if end.book.may_lack(name):
         return True
     if end.book.removed.is_in_force:
         is_unseen = opened > end.book.last_stamp and not end.peer_word.is_since(since)
-        return is_unseen or not end.replica.caught_up
+        return (is_unseen and not end.tickets.is_barred(name)) or not end.replica.caught_up
     return end.book.has_gaps or not end.peer_word.is_since(since)

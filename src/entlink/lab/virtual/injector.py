@@ -44,6 +44,8 @@ CLOSES, DETACHES = 1, 2
 """As the value of `kill_app`: the application exits in good order."""
 REBOOTS, IS_PAUSED, RUNS_ON = range(3)
 """As the value of a move: what the former host does until the fault ends."""
+WITH_REBOOT = 1
+"""As the value of `restart`."""
 
 LEAD_ONLY, FOLLOWER_ONLY = 1, 2
 """As the value of `drain_link`: the only end that gets the new files."""
@@ -265,6 +267,8 @@ class VirtualInjector:
                 victim.lose_power()
             case "power_cut_station", StationProcess():
                 victim.lose_power(wall_clock_error_ns=round(fault.value * MS))
+            case "restart", NodeProcess() if fault.value == WITH_REBOOT:
+                victim.reboot()
             case "wipe", NodeProcess():
                 victim.disk.wipe()
                 victim.reboot()

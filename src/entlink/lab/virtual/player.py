@@ -120,6 +120,10 @@ class QuirkyPlayer(Player):
         self._parked: dict[Basis, str] = {}
         self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
 
+    @property
+    def unanswered(self) -> int:
+        return len(self._on_answer)
+
     def begin(self) -> None:
         notebook = self._notebook
         notebook.lives += 1

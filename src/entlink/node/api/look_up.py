@@ -166,7 +166,7 @@ def open_orders(
 
 def qualified(link: ServedLink, order: LinkOrder, found: Status, now: int) -> Status:
     """A client that asks what became of an order is told `running` only while that is known."""
-    is_unsure = order.name in link.end.awaits_stores
+    is_unsure = order.name in link.end.awaits_stores or order.record.is_restored
     if found.state == "running" and (
         is_unsure or stages.cannot_tell(order, link.verdicts.listening_since, now)
     ):

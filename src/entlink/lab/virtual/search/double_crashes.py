@@ -6,7 +6,15 @@ from random import Random
 from msgspec.structs import replace
 
 from entlink.lab.scenario import Link
-from entlink.lab.virtual.injector import IS_PAUSED, MOVES, NODE_MOVES, ON_TIME, REBOOTS, RUNS_ON
+from entlink.lab.virtual.injector import (
+    IS_PAUSED,
+    MOVES,
+    NODE_MOVES,
+    ON_TIME,
+    REBOOTS,
+    RUNS_ON,
+    WITH_REBOOT,
+)
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.case import Case, CaseOrder, Strike
 from entlink.lab.virtual.search.moves import outlasting
@@ -30,7 +38,11 @@ def with_double_crashes(rng: Random, case: Case) -> Case:
     for _ in range(rng.choice((1, 1, 2, 3))):
         at_s = round(at_s + rng.uniform(0.1, 0.4), 5)
         faults = list(_one_outage(rng, link, fragile, at_s))
-        if rng.random() < 0.3:
+        if rng.random() < 0.4:  # The crash then takes more orders, or their book.
+            since_s = round(at_s - rng.uniform(0.01, 0.1), 5)
+            slow = Fault(since_s, "disk_slow", "*", at_s - since_s, rng.choice((20, 300)))
+            strikes.append(Strike(slow, ON_TIME))
+        if rng.random() < 0.5:
             victim = f"{rng.choice((link.a, link.b))}/{app}"
             action = rng.choice(("kill_app", "pause_app"))
             faults.append(Fault(at_s, action, victim, round(log_uniform(rng, 0.01, 5), 4)))
@@ -44,7 +56,8 @@ def with_double_crashes(rng: Random, case: Case) -> Case:
         at_s = back_s + rng.choice((0, _CALM_S))
     habits = rng.choice((case.habits, dict.fromkeys(case.habits, Habits())))
     case = replace(case, habits=habits, short_orders=tuple(orders), retention_s=DEFAULT_RETENTION_S)
-    return outlasting(case, strikes)
+    timing = replace(case.timing, lifelines=rng.random() < 0.5)
+    return outlasting(replace(case, timing=timing), strikes)
 
 
 def with_lanes(rng: Random, case: Case) -> Case:
@@ -72,6 +85,8 @@ def _one_outage(rng: Random, link: Link, fragile: str, at_s: float) -> Iterator[
             value = round(log_uniform(rng, 0.001, 3), 4)
         elif action in NODE_MOVES:
             value = rng.choice((REBOOTS, IS_PAUSED, RUNS_ON))
+        elif action == "restart":
+            value = rng.choice((0, WITH_REBOOT))
         elif action == "drain":
             for_s, value = for_s + _DRAINS_S, MOVES
         yield Fault(at_s, action, node, for_s, value)

@@ -82,8 +82,11 @@ class RecordChecks:
     ) -> Iterator[Failure]:
         found = bill(self._cluster, store)
         lossy = [link for link in self._cluster.links if self._may_lack_orders(link, fault)]
+        old = [link for link in self._cluster.links if both_disks_lost(self._case.strikes, link)]
         failures = (
-            *wrong_bills(self._cluster.history, found, has_true_times=not _has_jumps(self._case)),
+            *wrong_bills(
+                self._cluster.history, found, old, has_true_times=not _has_jumps(self._case)
+            ),
             *self._check_states(found, lossy, store),
             *self._check_rows(found, lossy, used_again),
             *self._check_figures(found, lossy),

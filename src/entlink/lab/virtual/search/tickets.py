@@ -1,12 +1,12 @@
 """Places a case's short orders, and asks about their tickets and the unused ones after them."""
 
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Container, Iterable, Iterator
 
-from entlink.client.errors import ClientClosed, InvalidRequest
+from entlink.client.questions import MAX_QUESTIONS
 from entlink.lab.audit import records
 from entlink.lab.audit.promises.tickets import IN_DOUBT, TICKET_ID
 from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.usage_check import in_doubt_by
 from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.bills import Bill
 from entlink.lab.virtual.cluster import Cluster
@@ -46,7 +46,9 @@ class TicketChecks:
         """A faulty client with the holder's name calls each ID new, on every link of its node."""
         cluster, seen = self._cluster, list[HistoryRecord]()
         served = {each.order for each in cluster.history if isinstance(each, _SERVED)}
-        for name in sorted(served & self._placed.keys())[::_REPEATS_ONE_IN]:
+        names = sorted(served & self._placed.keys())
+        doubted = {name for each in cluster.history for name in in_doubt_by(each)}
+        for name in sorted({*names[::_REPEATS_ONE_IN], *doubted.intersection(names)}):
             request, id = self._placed[name], name.rpartition("/")[2]
             is_lost = both_disks_lost(self._case.strikes, link_name(request.node, request.peer))
             if is_lost or cluster.now_s + SETTLE_S > request.at_s + self._case.retention_s:
@@ -78,7 +80,7 @@ class TicketChecks:
                 asker.post(self._ask, asker, name)
 
     def _ask(self, asker: ApplicationProcess, name: str) -> None:
-        with suppress(ClientClosed, InvalidRequest):  # Its node may leave too many unanswered.
+        if not asker.session.closed and asker.player.unanswered < MAX_QUESTIONS // 2:
             asker.player.look_up(name)
 
 
@@ -89,9 +91,16 @@ def _next_id(name: str) -> str:
 
 
 def wrong_bills(
-    history: Iterable[HistoryRecord], found: Bill, *, has_true_times: bool
+    history: Iterable[HistoryRecord],
+    found: Bill,
+    lost_disks: Container[str] = (),
+    *,
+    has_true_times: bool,
 ) -> Iterator[tuple[str, str]]:
-    """A ticket is in doubt if that is the last that its own node has said of it."""
+    """A ticket is in doubt if that is the last that its own node has said of it.
+
+    On the links that have `lost_disks` at both ends, the store may have an order that they lack.
+    """
     placed, acknowledged, in_doubt = dict[str, records.Submitted](), set[str](), dict[str, bool]()
     for record in history:
         if isinstance(record, records.Submitted):
@@ -103,7 +112,7 @@ def wrong_bills(
     for row in (row for row in found.orders if TICKET_ID.fullmatch(row.order)):
         if row.order not in placed:
             yield "unused_ticket_billed", str(row)
-        elif row.billed and in_doubt.get(row.order):
+        elif row.billed and in_doubt.get(row.order) and row.link not in lost_disks:
             yield "billed_in_doubt", str(row)
     for order in (placed[name] for name in sorted(acknowledged) if in_doubt.get(name)):
         known = found.links.get(link_name(order.node, order.peer))

@@ -1,0 +1,194 @@
+"""What becomes of the tickets of open books when both ends crash."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.audit import records
+from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Timing
+from entlink.model.tickets import BOOK_TICKETS
+from entlink.wire import client_messages as wire
+from tests.support.bills import agreed
+from tests.support.tickets import (
+    PEER,
+    PROMPT,
+    crash,
+    end_at,
+    look_up,
+    notices,
+    place,
+    stall,
+    ticket_after,
+    with_a_book,
+)
+from tests.support.virtual import audited, recorded, run_to_end
+
+EITHER_END = pytest.mark.parametrize("node", "ab")
+ON_ONE_MACHINE = Timing(lifelines=True)
+
+
+def served_from_memory(node, **options):
+    cluster = with_a_book(node, **options)
+    cluster.run(5)
+    stall(cluster)
+    order = place(cluster, node)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    return cluster, order
+
+
+def lose_the_holder(cluster, node):
+    cluster.app(node).habits = Habits(resumes=False)
+    cluster.inject("kill_app", f"{node}/app", for_s=0.01)
+
+
+def outcomes(cluster, node, order):
+    return [(each.state, each.reason) for each in recorded(cluster, records.Outcome, node, order)]
+
+
+@EITHER_END
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("faults", [("power_cut",) * 2, ("kill",) * 2, ("wipe", "kill")])
+def test_a_holder_restores_its_order_and_clears_the_rest(node, faults, workers):
+    cluster, order = served_from_memory(node, stores=1, timing=Timing(workers=workers))
+    crash(cluster, *faults)
+    cluster.run(5)
+    for end in "ab":
+        assert look_up(cluster, end, order.name) == "fulfilled"
+        assert look_up(cluster, end, ticket_after(order)) == "unknown"
+    assert outcomes(cluster, PEER[node], order) == [("fulfilled", None)]
+    (notice,) = notices(cluster)
+    assert notice.node == PEER[node] and order.name in notice.orders
+    assert len(notice.orders) == (BOOK_TICKETS - 1 if "power_cut" in faults else 1)
+    assert run_to_end(cluster, place(cluster, node)) == ["fulfilled"]
+    cluster.run(3)
+    assert [row.outcome for row in agreed(cluster, "incomplete").orders] == ["fulfilled"] * 4
+    audited(cluster)
+
+
+@EITHER_END
+def test_an_order_that_was_under_way_is_restored_as_failed_with_its_pairs_in_doubt(node):
+    cluster = with_a_book(node)
+    stall(cluster)
+    order = place(cluster, node, replace(PROMPT, pairs=16, together=False))
+    cluster.run_until(lambda: recorded(cluster, records.Stored, PEER[node], order))
+    crash(cluster)
+    cluster.run(5)
+    assert [outcomes(cluster, end, order) for end in "ab"] == [[("failed", "history_lost")]] * 2
+    assert look_up(cluster, node, order.name) == "failed"
+    audited(cluster)
+
+
+def test_killing_both_ends_of_an_idle_link_leaves_no_doubt_and_no_gap():
+    cluster = with_a_book("b", stores=1)
+    cluster.run(5)
+    crash(cluster, "kill", "kill")
+    cluster.run(5)
+    assert notices(cluster) == []
+    agreed(cluster, "presumed")
+
+
+@EITHER_END
+@pytest.mark.parametrize(("timing", "waits_s"), [(ON_ONE_MACHINE, 3), (Timing(), 60)])
+def test_a_lost_holders_tickets_are_unconfirmed_once_it_has_been_waited_for(node, timing, waits_s):
+    cluster, order = served_from_memory(node, stores=1, timing=timing)
+    crash(cluster)
+    lose_the_holder(cluster, node)
+    names = [(end, name) for end in "ab" for name in (order.name, ticket_after(order))]
+    cluster.run(waits_s - 0.5)
+    assert {look_up(cluster, *each) for each in names} == {"catching_up"}
+    assert outcomes(cluster, PEER[node], order) == []
+    cluster.run(4)
+    assert {look_up(cluster, *each) for each in names} == {"in_doubt"}
+    assert outcomes(cluster, PEER[node], order) == [("unconfirmed", "in_doubt")]
+    found = bill(cluster)
+    assert len(found.orders) == 2 and found.links["a:b"].gaps
+    audited(cluster)
+
+
+@EITHER_END
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_ticket_in_doubt_never_makes_a_second_order(node, is_cleared):
+    cluster, order = served_from_memory(node)
+    crash(cluster)
+    holder, id = cluster.app(node), order.name.rpartition("/")[2]
+    lose_the_holder(cluster, node)
+    cluster.run(1)
+    twin = holder.second_client(lambda _: None, client_id=id.partition("~")[0])
+    cluster.run(0.1)
+    if is_cleared:
+        assert isinstance(twin.ask(wire.Retire, peer=PEER[node], lane=1, last=2), wire.Ok)
+    assert run_to_end(cluster, twin.order(PEER[node], PROMPT, id=id)) != ["fulfilled"]
+    assert len(recorded(cluster, records.Stored, PEER[node], order)) == 1
+
+
+@EITHER_END
+def test_only_its_own_parties_hear_of_a_doubt_or_can_clear_it(node):
+    cluster, order = served_from_memory(node, applications=("app", "other"), timing=ON_ONE_MACHINE)
+    crash(cluster)
+    lose_the_holder(cluster, node)
+    cluster.run(7)
+    assert isinstance(cluster.app(node).ask(wire.Retire, peer=PEER[node], lane=1, last=1), wire.Ok)
+    for end in "ab":
+        assert cluster.app(end, "other").ask(wire.LookUp, order=order.name).state == "unknown"
+        assert cluster.app(end).ask(wire.LookUp, order=order.name).reason == "in_doubt"
+
+
+@EITHER_END
+def test_the_notice_waits_for_a_receiver_and_comes_once(node):
+    cluster, _ = served_from_memory(node)
+    crash(cluster)
+    cluster.inject("kill_app", f"{PEER[node]}/app", for_s=20)
+    cluster.run(25)
+    assert len(notices(cluster)) == 1
+    cluster.inject("kill_app", f"{PEER[node]}/app", for_s=0.1)
+    crash(cluster)
+    cluster.run(10)
+    assert len(notices(cluster)) == 1
+
+
+def test_a_doubt_lasts_for_the_retention_time():
+    cluster, order = served_from_memory("b", retention_s=30, timing=ON_ONE_MACHINE)
+    crash(cluster)
+    lose_the_holder(cluster, "b")
+    cluster.run(29)
+    assert look_up(cluster, "b", order.name) == "in_doubt"
+    cluster.run(6)
+    assert [end_at(cluster, end).book.shelf.doubts for end in "ab"] == [{}, {}]
+
+
+@EITHER_END
+def test_an_end_whose_peer_has_left_the_network_restores_alone(node):
+    cluster, order = served_from_memory(node)
+    cluster.inject("pause_app", f"{node}/app", for_s=2)
+    crash(cluster)
+    cluster.inject("unlink", f"{node}>{PEER[node]}", for_s=10, value=1)
+    cluster.run(1.5)
+    assert look_up(cluster, node, order.name) == "catching_up"
+    cluster.run(3)
+    assert look_up(cluster, node, order.name) == "fulfilled"
+    cluster.run(10)
+    assert look_up(cluster, PEER[node], order.name) == "fulfilled"
+    assert look_up(cluster, PEER[node], ticket_after(order)) == "unknown"
+
+
+@EITHER_END
+def test_a_former_host_that_returns_with_the_order_does_not_get_it_billed_twice(node):
+    cluster = with_a_book(node, stores=1)
+    cluster.run(5)
+    cluster.nodes[PEER[node]].slow_syncs_ns.append(10**11)
+    cluster.nodes[PEER[node]].disk.full = True
+    order = place(cluster, node)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(0.01)
+    cluster.inject("power_cut", PEER[node], for_s=0.01)
+    cluster.inject("move", node, for_s=0.01)
+    cluster.nodes[PEER[node]].slow_syncs_ns.clear()
+    cluster.nodes[PEER[node]].disk.full = False
+    cluster.run(5)
+    assert end_at(cluster, node).book.find(order.name).record.is_restored
+    cluster.inject("move_back", node, for_s=0.01)
+    cluster.run(10)
+    rows = [row for row in bill(cluster).orders if row.order == order.name and row.billed]
+    assert [row.outcome for row in rows] == ["fulfilled"]
+    audited(cluster)
