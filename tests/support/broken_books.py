@@ -78,6 +78,8 @@ DEFECTS = {
     "11: the receiver gets no notice": instead(DoubtedTickets, "tell_receivers"),
     "11: the holder is not waited for": around(Shelf, "_learn", give_up_at_once),
     "12: a doubt is no gap": no_gap,
-    "13: no note is raised": instead(TicketNotes, "raise_to"),
-    "13: a missing note counts as 0": around(TicketNotes, "used", lambda usual, *a: usual(*a) or 0),
+    "13: no note is raised": instead(TicketNotes, "take"),
+    "13: a missing note counts as 0": around(
+        TicketNotes, "read", lambda usual, *a: usual(*a) or (0, 0)
+    ),
 }

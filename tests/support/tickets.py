@@ -15,9 +15,9 @@ def place(cluster, node, terms=PROMPT):
     return cluster.app(node).order(PEER[node], terms, is_made_up=True)
 
 
-def with_a_book(node, **options):
+def with_a_book(node, others=(), **options):
     """Its client at `node` has used the first number of a lane, and then one ticket."""
-    cluster = Cluster([link(success_prob=2e-3)], **{"seed": 1} | options)
+    cluster = Cluster([link(success_prob=2e-3), *others], **{"seed": 1} | options)
     cluster.run(1)
     for _ in range(2):
         assert run_to_end(cluster, place(cluster, node)) == ["fulfilled"]

@@ -13,9 +13,19 @@ from entlink.node.api.ordering import Ordering
 from entlink.node.connection import ClientConnection
 from entlink.node.links import NodeLinks
 from entlink.wire import client_messages as wire
+from tests.support.broken_books import DEFECTS
 from tests.support.virtual import ONE_PAIR, link
+from tests.virtual import test_ticket_books as books
+from tests.virtual import test_tickets_in_doubt as in_doubt
 
 SEEDS = 30
+RARE = {
+    "1: any link takes the ID": (in_doubt.test_no_other_link_takes_a_ticket_in_doubt,),
+    "2: a book is used before it is safe": (books.test_a_book_waits_for_both_disks, "a"),
+    "7: a move leaves books open": (books.test_a_planned_move_leaves_no_doubt, "a", "b"),
+    "8: a ticket in doubt is admitted": (in_doubt.test_it_never_makes_a_second_order, "b", False),
+    "12: a doubt is no gap": (in_doubt.test_a_holder_restores_its_order, "a", ("kill",) * 2, 1),
+}
 
 
 def kinds_found(split=False):
@@ -54,6 +64,21 @@ def test_it_finds_a_node_that_takes_a_clients_word_that_an_id_is_new(monkeypatch
     usual = Ordering.place
     monkeypatch.setattr(Ordering, "place", place)
     assert "second_order" in kinds_found()
+
+
+@pytest.mark.parametrize("defect", sorted(DEFECTS.keys() - RARE.keys()))
+def test_it_finds_each_broken_rule(monkeypatch, defect):
+    DEFECTS[defect](monkeypatch)
+    kinds = (f.kind for result in sweep(range(400), 1, "tickets") for f in result.failures)
+    assert not next(kinds).startswith("crash")
+
+
+@pytest.mark.parametrize("defect", RARE)
+def test_a_test_of_its_own_finds_each_that_the_search_seldom_meets(monkeypatch, defect):
+    DEFECTS[defect](monkeypatch)
+    test, *arguments = RARE[defect]
+    with pytest.raises(AssertionError):
+        test(*arguments)
 
 
 @pytest.mark.parametrize(

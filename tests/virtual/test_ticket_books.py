@@ -131,7 +131,7 @@ def test_an_end_that_has_caught_up_with_a_survivor_can_crash_with_it(node):
 
 @EITHER_END
 @pytest.mark.parametrize("moved", "ab")
-def test_a_planned_move_and_a_crash_of_the_other_end_leave_no_doubt(node, moved):
+def test_a_planned_move_leaves_no_doubt(node, moved):
     cluster = with_a_book(node)
     for each in cluster.nodes.values():
         each.slow_syncs_ns.append(200 * MS)
@@ -144,6 +144,17 @@ def test_a_planned_move_and_a_crash_of_the_other_end_leave_no_doubt(node, moved)
     assert run_to_end(cluster, place(cluster, node, replace(PROMPT, deadline_ms=5000))) == [
         "fulfilled"
     ]
+
+
+@EITHER_END
+def test_a_book_waits_for_both_disks(node):
+    cluster = with_a_book(node)
+    cluster.inject("disk_slow", "b", for_s=1, value=100)
+    orders = []
+    for _ in range(3):
+        orders.append(place(cluster, PEER[node]))
+        cluster.run(0.01)
+    assert not any(had_ticket(cluster, order) for order in orders)
 
 
 def test_a_checkpoint_keeps_open_books_doubts_and_closings():
@@ -163,11 +174,11 @@ def test_a_checkpoint_keeps_open_books_doubts_and_closings():
 def test_a_note_only_grows_and_says_nothing_once_displaced():
     book = TicketBook(1, "a/x/c~b~1", 2, 514, 0, "", "x", 1, 12345, 1)
     notes, other = TicketNotes([0] * 8), replace(book, number=5)
-    assert notes.used(book, True) is None
+    assert notes.read(book, True) is None
     notes.begin(book, True)
     for count in 3, BOOK_TICKETS, 2:
-        notes.raise_to(count, book, True)
-    assert (notes.used(book, True), notes.used(book, False)) == (BOOK_TICKETS, None)
+        notes.take(count, book, True)
+    assert (notes.read(book, True), notes.read(book, False)) == ((BOOK_TICKETS, 2), None)
     notes.begin(other, True)
-    notes.raise_to(1, book, True)
-    assert (notes.used(book, True), notes.used(other, True)) == (None, 0)
+    notes.take(1, book, True)
+    assert (notes.read(book, True), notes.read(other, True)) == (None, (0, 0))

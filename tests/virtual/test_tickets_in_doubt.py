@@ -22,7 +22,7 @@ from tests.support.tickets import (
     ticket_after,
     with_a_book,
 )
-from tests.support.virtual import audited, recorded, run_to_end
+from tests.support.virtual import audited, link, recorded, run_to_end
 
 EITHER_END = pytest.mark.parametrize("node", "ab")
 ON_ONE_MACHINE = Timing(lifelines=True)
@@ -49,7 +49,7 @@ def outcomes(cluster, node, order):
 @EITHER_END
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("faults", [("power_cut",) * 2, ("kill",) * 2, ("wipe", "kill")])
-def test_a_holder_restores_its_order_and_clears_the_rest(node, faults, workers):
+def test_a_holder_restores_its_order(node, faults, workers):
     cluster, order = served_from_memory(node, stores=1, timing=Timing(workers=workers))
     crash(cluster, *faults)
     cluster.run(5)
@@ -81,7 +81,9 @@ def test_an_order_that_was_under_way_is_restored_as_failed_with_its_pairs_in_dou
 
 def test_killing_both_ends_of_an_idle_link_leaves_no_doubt_and_no_gap():
     cluster = with_a_book("b", stores=1)
+    refused, last = place(cluster, "b", replace(PROMPT, pairs=21)), place(cluster, "b")
     cluster.run(5)
+    assert refused.declined and last.outcome.fulfilled
     crash(cluster, "kill", "kill")
     cluster.run(5)
     assert notices(cluster) == []
@@ -108,7 +110,7 @@ def test_a_lost_holders_tickets_are_unconfirmed_once_it_has_been_waited_for(node
 
 @EITHER_END
 @pytest.mark.parametrize("is_cleared", [False, True])
-def test_a_ticket_in_doubt_never_makes_a_second_order(node, is_cleared):
+def test_it_never_makes_a_second_order(node, is_cleared):
     cluster, order = served_from_memory(node)
     crash(cluster)
     holder, id = cluster.app(node), order.name.rpartition("/")[2]
@@ -120,6 +122,18 @@ def test_a_ticket_in_doubt_never_makes_a_second_order(node, is_cleared):
         assert isinstance(twin.ask(wire.Retire, peer=PEER[node], lane=1, last=2), wire.Ok)
     assert run_to_end(cluster, twin.order(PEER[node], PROMPT, id=id)) != ["fulfilled"]
     assert len(recorded(cluster, records.Stored, PEER[node], order)) == 1
+
+
+def test_no_other_link_takes_a_ticket_in_doubt():
+    cluster, order = served_from_memory("a", others=[link("a", "c")])
+    crash(cluster)
+    lose_the_holder(cluster, "a")
+    cluster.run(1)
+    id = order.name.rpartition("/")[2]
+    twin = cluster.app("a").second_client(lambda _: None, client_id=id.partition("~")[0])
+    cluster.run(0.1)
+    run_to_end(cluster, again := twin.order("c", PROMPT, id=id))
+    assert again.declined and again.declined.reason == "id_in_use"
 
 
 @EITHER_END

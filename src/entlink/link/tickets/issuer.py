@@ -70,7 +70,7 @@ class Issuer:
             return None
         book = issued.book
         issued.used.add(number)
-        self._notes.raise_to(number - book.first + 1, book, True)
+        self._notes.take(number - book.first + 1, book, True)
         return book.number, book.seq_of(number), labels_of(book, number, count)
 
     def is_safe(self, book: TicketBook) -> None:

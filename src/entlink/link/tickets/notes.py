@@ -9,11 +9,12 @@ import mmap
 from collections.abc import MutableSequence
 from typing import cast
 
+from entlink.model.tickets import BOOK_TICKETS
 from entlink.wire.records import TicketBook
 
 _SHARED_WORDS = 1 << 18
 _COUNT_BITS = 10
-_TAGS = 1 << (64 - _COUNT_BITS)
+_TAGS = 1 << (64 - 2 * _COUNT_BITS)
 
 
 class TicketNotes:
@@ -28,19 +29,22 @@ class TicketNotes:
         )
 
     def begin(self, book: TicketBook, leads: bool) -> None:
-        place, zero = self._locate(book, leads)
-        self._words[place] = zero
+        place, tag = self._locate(book, leads)
+        self._words[place] = tag << 2 * _COUNT_BITS
 
-    def used(self, book: TicketBook, leads: bool) -> int | None:
-        """How many of the book's first tickets include all that this end has taken."""
-        place, zero = self._locate(book, leads)
-        return count if 0 <= (count := self._words[place] - zero) < 1 << _COUNT_BITS else None
+    def read(self, book: TicketBook, leads: bool) -> tuple[int, int] | None:
+        """The highest ticket that this end has taken, and the latest. Both count from 1."""
+        place, tag = self._locate(book, leads)
+        found, counts = divmod(self._words[place], 1 << 2 * _COUNT_BITS)
+        return divmod(counts, 1 << _COUNT_BITS) if found == tag else None
 
-    def raise_to(self, count: int, book: TicketBook, leads: bool) -> None:
-        place, zero = self._locate(book, leads)
-        if zero <= self._words[place] < zero + count:
-            self._words[place] = zero + count
+    def take(self, ticket: int, book: TicketBook, leads: bool) -> None:
+        place, tag = self._locate(book, leads)
+        highest = (self._words[place] >> _COUNT_BITS) - (tag << _COUNT_BITS)
+        if 0 <= highest <= BOOK_TICKETS:
+            self._words[place] = (tag << _COUNT_BITS | max(highest, ticket)) << _COUNT_BITS | ticket
 
     def _locate(self, book: TicketBook, leads: bool) -> tuple[int, int]:
-        tag = (book.nonce + 2 * book.number + leads) % _TAGS
-        return tag % len(self._words), tag << _COUNT_BITS
+        number = 2 * book.number + leads
+        tag = ((book.nonce >> 2 * _COUNT_BITS) + number) % _TAGS
+        return (book.nonce + number) % len(self._words), tag

@@ -64,7 +64,7 @@ class Tickets:
         """The follower takes an order on a ticket, and has yet to arm it or to answer."""
         assert record.grant is not None
         book = self._shelf.open[record.book]
-        self._notes().raise_to((record.grant.seq - book.seq) // TICKET_PAIRS + 1, book, False)
+        self._notes().take((record.grant.seq - book.seq) // TICKET_PAIRS + 1, book, False)
 
     # Doubts
 
@@ -172,8 +172,12 @@ class Tickets:
             self._issuer.is_safe(fact)
 
     def _used_end(self, book: TicketBook) -> int:
-        used = self._notes().used(book, self._book.leads)
-        return book.end if used is None else min(book.end, book.first + used)
+        """Orders are logged as they are taken, so a disk that has the latest lacks none."""
+        if (note := self._notes().read(book, self._book.leads)) is None:
+            return book.end
+        highest, latest = note
+        order = self._book.find(f"{book.lane}.{book.first + latest - 1}")
+        return book.first if order and order.record.book else min(book.end, book.first + highest)
 
     def _shelved(self) -> Shelved:
         shelf = self._shelf

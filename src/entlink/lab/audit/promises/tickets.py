@@ -134,6 +134,8 @@ def _check_restored(story: Story, disruptions: Disruptions, findings: ViolationL
             allowed.add("unknown")
         if story.acknowledged_at is None:  # An old disk may bring back what only it had.
             allowed.add("running")
+            if killed_at is not None and lookup.answer.reason == IN_DOUBT:
+                allowed.add("unconfirmed")  # It made no order, which only its client knew.
         if clocks.earliest(lookup.asked) > heard_at and lookup.answer.state not in allowed:
             detail = f"{lookup.node} said {lookup.answer.state}, and its holder {verdict.state}"
             findings.violation(Kind.NOT_RESTORED, detail, story.name)
