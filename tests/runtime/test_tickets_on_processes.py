@@ -131,11 +131,14 @@ def test_the_notes_outlast_a_kill_of_both_ends_but_not_of_their_supervisor(make_
             eventually(lambda: both.settled(max(notice.orders)) == {"unknown"})
 
 
-def test_a_clean_stop_of_one_end_leaves_no_doubt_though_the_other_was_killed(make_cluster):
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_clean_stop_of_one_end_leaves_no_doubt_though_the_other_was_killed(make_cluster, workers):
     cluster = make_cluster(STAR)
+    set_workers(cluster.layout, workers)
+    cluster.supervisor.restart("a")
     with lane(cluster.layout, "a") as both:
         both.fulfil()
-        cluster.supervisor.kill("a")
+        cluster.supervisor.kill("b")
         cluster.supervisor.close()
         cluster.supervisor.deaths = list
         with Supervisor(cluster.layout):

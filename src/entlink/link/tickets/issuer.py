@@ -23,12 +23,14 @@ from entlink.wire.records import BooksClosed, Epoch, Ticket, TicketBook
 
 LABELS = bytes(byte & 3 for byte in range(256))
 """Translates random bytes to Bell labels."""
+_STARTS, _STRIDE = 65_521, 40_503
+_TABLE = shake_128(b"labels").digest(_STARTS + TICKET_PAIRS).translate(LABELS)
 
 
 def labels_of(book: TicketBook, number: int, count: int) -> bytes:
     """They follow from the pairs' IDs, so the book fixes them too."""
-    seed = b"%d %d" % (book.nonce, book.seq_of(number))
-    return shake_128(seed).digest(count).translate(LABELS)
+    start = (book.nonce + book.seq_of(number)) * _STRIDE % _STARTS
+    return _TABLE[start : start + count]
 
 
 @dataclass(slots=True)
@@ -54,19 +56,18 @@ class Issuer:
         self._by_flow: Counter[str] = Counter()
 
     def covers(self, ticket: Ticket) -> bool:
-        id = parse_ticket(ticket.name)
-        return id is not None and self._book_for(ticket, id.number) is not None
+        return self._book_for(ticket, *self._split(ticket.name)) is not None
 
     def use(self, request: Request, count: int, now: int) -> tuple[int, int, bytes] | None:
         """As `Tickets.use`. A lane's next book is opened while half of the last is left."""
         ticket = request.ticket
-        if (id := parse_ticket(ticket.name)) is None or not may_use_ticket(ticket.terms):
+        lane, number = self._split(ticket.name)
+        if not (number and may_use_ticket(ticket.terms)):
             return None
-        number, lane = id.number, ticket.name.rpartition(".")[0]
         books = self._by_lane.get(lane)
         if not books or books[-1].book.end - number <= BOOK_TICKETS // 2:
             self._renew(lane, number, request, now)
-        if count != ticket.terms.pairs or (issued := self._book_for(ticket, number)) is None:
+        if count != ticket.terms.pairs or (issued := self._book_for(ticket, lane, number)) is None:
             return None
         book = issued.book
         issued.used.add(number)
@@ -95,8 +96,14 @@ class Issuer:
             last = max(each.book.number for each in books if each.opened_at <= opened_by)
             self.close(BooksClosed("", last))
 
-    def _book_for(self, ticket: Ticket, number: int) -> _Issued | None:
-        for issued in self._by_lane.get(ticket.name.rpartition(".")[0], ()):
+    def _split(self, name: str) -> tuple[str, int]:
+        """A ticket's lane and number. Any other order has the number 0."""
+        lane, _, digits = name.rpartition(".")
+        is_known = lane in self._by_lane and digits.isdigit() and digits[0] != "0"
+        return lane, int(digits) if is_known or parse_ticket(name) else 0
+
+    def _book_for(self, ticket: Ticket, lane: str, number: int) -> _Issued | None:
+        for issued in self._by_lane.get(lane, ()):
             book, terms = issued.book, ticket.terms
             if book.first <= number < book.end and issued.is_safe and number not in issued.used:
                 is_theirs = book.receiver == ticket.receiver and book.app_id == ticket.app_id
