@@ -22,7 +22,7 @@ def test_only_its_neighbours_lose_their_priority(tmp_path, monkeypatch):
         parts = fleet.Fleet(loop, layout, None, PartOptions(), pin=False)
         for node in ("hub", "s0"):
             patch.setattr(os, "nice", lambda _, node=node: lowered.append(node))
-            parts._become(node, Baton(), reports)
+            parts._mains({node: Baton()})[node](reports)
     assert lowered == ["s0"]
 
 
@@ -51,5 +51,5 @@ def test_a_large_machines_nodes_give_way_no_more_than_a_small_ones(tmp_path, mon
         for cores in 2, 8:
             patch.setattr(os, "sched_getaffinity", lambda _, cores=cores: {*range(cores)})
             parts = fleet.Fleet(loop, layout, None, PartOptions(), pin=False)
-            parts._become("s0", Baton(), reports)
+            parts._mains({"s0": Baton()})["s0"](reports)
     assert lowered == [7, 7]

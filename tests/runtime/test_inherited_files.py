@@ -21,7 +21,7 @@ def test_it_closes_only_those_that_are_open_even_without_close_range(tmp_path, m
             patch.setattr(os, "closerange", lambda *ends: closed.extend(range(*ends)[:10_000]))
             patch.setattr(os, "nice", lambda _: None)
             patch.setattr(fleet, "run_part", lambda *_: None)
-            parts._become("a", Baton(), reports)
+            parts._mains({"a": Baton()})["a"](reports)
         assert other.fileno() in closed
         assert not {0, 1, 2, reports.fileno()} & set(closed)
         assert len(closed) <= open_files

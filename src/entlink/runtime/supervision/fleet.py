@@ -8,9 +8,9 @@ import select
 import signal
 import socket
 import time
-from collections import defaultdict, deque
-from collections.abc import Iterable, MutableSequence
-from contextlib import suppress
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, MutableSequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple, cast
@@ -85,6 +85,9 @@ class _Child:
     asked: bool = False
 
 
+_Main = Callable[[socket.socket], None]
+
+
 class Fleet:
     """A `target` is a node, a station, or a link, which stands for its station."""
 
@@ -147,32 +150,48 @@ class Fleet:
 
     def start_all(self) -> None:
         """Nodes start first, or the rest would greet absent nodes with the CPU that those need."""
-        for part in sorted(self.parts, key=is_node, reverse=True):
-            self.start(part)
+        self._start(sorted(self.parts, key=is_node, reverse=True))
 
     def start(self, target: str) -> None:
-        part = self.part_for(target)
+        self._start([self.part_for(target)])
+
+    def _start(self, parts: list[str]) -> None:
+        """Each child keeps a copy of the pages written between two forks, so little runs there."""
+        batons: dict[str, Baton] = {}
+        for part in parts:
+            with self._burying(part):
+                if self._is_to_start(part):
+                    batons[part] = self._next_baton(part)._replace(notes=self._notes)
+        new: dict[str, _Child] = {}
+        for part, main in self._mains(batons).items() if batons else ():
+            with self._burying(part):
+                self._children[part] = new[part] = _fork(part, main)
+        for part, child in new.items():
+            self.errors.pop(part, None)
+            self._affinity.assign(part, child.pid)
+            self._loop.watch(child.reports.fileno(), partial(self._hear, child), _ON_ARRIVAL)
+            self._loop.watch(child.ended, partial(self._mourn, part))
+
+    def _is_to_start(self, part: str) -> bool:
         self._restart_at.pop(part, None)
         if part in self._children:
-            return
+            return False
+        is_withheld = self._withheld.get(part) == self._network.incarnation(part).number
+        if is_withheld or exists(self._layout.hold(part, "stopped")):
+            self._held.add(part)
+            self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
+            return False
+        self._held.discard(part)
+        if why := incarnations.why_replaced(self._layout, self._network, part):
+            self._retire(Death(part, 1, why))
+        return not why
+
+    @contextmanager
+    def _burying(self, part: str) -> Iterator[None]:
         try:
-            is_withheld = self._withheld.get(part) == self._network.incarnation(part).number
-            if is_withheld or exists(self._layout.hold(part, "stopped")):
-                self._held.add(part)
-                self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
-                return
-            self._held.discard(part)
-            if why := incarnations.why_replaced(self._layout, self._network, part):
-                self._retire(Death(part, 1, why))
-                return
-            self._children[part] = child = self._fork(part)
+            yield
         except (OSError, NetworkError) as error:
             self._bury(Death(part, 1, f"cannot start it: {error}"), ran_ns=0)
-            return
-        self.errors.pop(part, None)
-        self._affinity.assign(part, child.pid)
-        self._loop.watch(child.reports.fileno(), partial(self._hear, child), _ON_ARRIVAL)
-        self._loop.watch(child.ended, partial(self._mourn, part))
 
     def kill(self, target: str) -> None:
         self._end([self.part_for(target)], grace_s=0)
@@ -253,9 +272,7 @@ class Fleet:
         self._network, self.parts, self._has_version = network, parts, True
         self._batons.note_version(network)
         self._backoff_ns.clear()
-        for part in parts:
-            if part not in before or part in self._restart_at:
-                self.start(part)
+        self._start([part for part in parts if part not in before or part in self._restart_at])
         return self.started()
 
     def has_version(self) -> bool:
@@ -342,41 +359,23 @@ class Fleet:
         files.read_bytes(self._layout.secrets(part))  # A process that fails would drop the baton.
         return self._batons.next(part)
 
-    def _fork(self, part: str) -> _Child:
-        baton = self._next_baton(part)._replace(notes=self._notes)
-        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        pid = 0
-        try:
-            with theirs:
-                pid = fork(part, partial(self._become, part, baton, theirs))
-            ours.setblocking(False)
-            return _Child(pid, linux.pidfd_open(pid), ours, linux.now_ns())
-        except OSError:
-            ours.close()
-            if pid:
-                os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
-            raise
-
-    def _become(self, part: str, baton: Baton, reports: socket.socket) -> None:
-        if is_hardware(part):
-            os.setpgid(0, 0)  # so that a driver's workers can be ended with it
-        linux.close_files_except(reports.fileno())
-        nodes = sum(map(is_node, self.parts))
-        machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
-        is_throng = nodes >= _THRONG_PER_CPU * self._cpus
-        niceness = THRONG_NICENESS if is_throng else NODE_NICENESS
-        if part in (self._network.simulated_processors, *self._network.recorders):
-            linux.give_way(niceness * machine.is_crowded + BACKGROUND_NICENESS)
-        elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
-            linux.give_way(niceness)
-        run_part(self._layout, part, replace(self._options, machine=machine, baton=baton), reports)
-
-    def _is_hub(self, node: str) -> bool:
+    def _mains(self, batons: dict[str, Baton]) -> dict[str, _Main]:
         """A node with a whole CPU's share of the links must not give way to its neighbours."""
-        here = set(self.parts)
-        ends = [end for link in self._network.links for end in ends_of(link) if end in here]
-        return ends.count(node) >= len(ends) / self._cpus
+        nodes, here = sum(map(is_node, self.parts)), set(self.parts)
+        machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
+        usual = THRONG_NICENESS if nodes >= _THRONG_PER_CPU * self._cpus else NODE_NICENESS
+        ends = Counter(end for link in self._network.links for end in ends_of(link) if end in here)
+        hub_links, mains = ends.total() / self._cpus, dict[str, _Main]()
+        background = {self._network.simulated_processors, *self._network.recorders}
+        for part, baton in batons.items():
+            niceness = usual * machine.is_crowded
+            if part in background:
+                niceness += BACKGROUND_NICENESS
+            elif is_hardware(part) or ends[part] >= hub_links:
+                niceness = 0
+            options = replace(self._options, machine=machine, baton=baton)
+            mains[part] = partial(_become, self._layout, part, options, niceness)
+        return mains
 
     def _hear(self, child: _Child, _events: int = 0) -> None:
         with suppress(OSError):
@@ -468,3 +467,30 @@ def _has_ended(ended: int, deadline_s: float) -> bool:
     poller = select.poll()
     poller.register(ended, select.POLLIN)
     return bool(poller.poll(max(deadline_s - time.monotonic(), 0) * 1000))
+
+
+def _fork(part: str, main: _Main) -> _Child:
+    ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    pid = 0
+    try:
+        with theirs:
+            pid = fork(part, partial(main, theirs))
+        ours.setblocking(False)
+        return _Child(pid, linux.pidfd_open(pid), ours, linux.now_ns())
+    except OSError:
+        ours.close()
+        if pid:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+        raise
+
+
+def _become(
+    layout: Layout, part: str, options: PartOptions, niceness: int, reports: socket.socket
+) -> None:
+    if is_hardware(part):
+        os.setpgid(0, 0)  # so that a driver's workers can be ended with it
+    linux.close_files_except(reports.fileno())
+    if niceness:
+        linux.give_way(niceness)
+    run_part(layout, part, options, reports)
