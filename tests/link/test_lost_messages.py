@@ -20,6 +20,7 @@ ORDERS = {
     "long hold": Terms("keep", 8, 0.9, 2000, together=True, hold_ms=100),
     "two grants": Terms("keep", 300, 0.9, 2000),
     "measured": key(100, 2000),
+    "brief": key(100, 1000),
     "booked": key(100),
     "refused": Terms("keep", 257, 0.9, 2000, together=True),
     "cancelled": key(10**6),

@@ -174,7 +174,7 @@ def test_a_take_over_that_waits_long_for_its_answer_keeps_the_deadline():
 
 def test_a_pair_that_follows_the_verdict_is_reported_after_a_restart():
     cluster = Cluster([link()])
-    order = cluster.app("b").order("a", key(1, deadline_ms=300))
+    order = cluster.app("b").order("a", key(1, deadline_ms=1100))
     cluster.run_until(lambda: order.chance)
     cluster.run(0.0005)
     cluster.inject("device_loss", "b", for_s=15, value=1)
@@ -189,7 +189,7 @@ def test_a_pair_that_follows_the_verdict_is_reported_after_a_restart():
 @ENDS
 def test_an_order_is_not_filed_while_an_end_awaits_its_outcomes(requester, receiver):
     cluster = Cluster([link()], retention_s=0.2)
-    order = cluster.app(requester).order(receiver, key(1, deadline_ms=300))
+    order = cluster.app(requester).order(receiver, key(1, deadline_ms=1100))
     cluster.run_until(lambda: order.chance)
     cluster.run(0.0005)
     cluster.inject("device_loss", "b", for_s=60, value=1)

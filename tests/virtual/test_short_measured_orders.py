@@ -30,7 +30,7 @@ def play(cluster, deadline_ms, count, pause_s=0.3):
 def usual_ms(cluster):
     took_ms = []
     for _ in range(20):
-        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1100)))
         took_ms.append((order.outcome.at_ns - order.submitted_ns) / 1e6)
         cluster.run(0.05)
     return median(took_ms)
@@ -56,8 +56,8 @@ def test_its_chance_is_not_too_high_if_the_seal_waits_for_the_sync_of_the_outcom
 @pytest.mark.parametrize(
     ("action", "targets", "ms", "factor"),
     [
-        ("disk_slow", "ab", 30, 1.3),
-        ("disk_slow", "a", 30, 1.5),
+        ("disk_slow", "ab", 30, 1.7),
+        ("disk_slow", "a", 30, 1.7),
         ("delay", ["a:b"], 10, 1.2),
         pytest.param(
             "disk_slow",
@@ -86,7 +86,7 @@ def beside_other_links(slow, deadline_ms, seed):
     return play(cluster, deadline_ms, 25)
 
 
-@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 195), ("b", 150), ("ab", 170)])
+@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 133), ("b", 128), ("ab", 130)])
 def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms):
     """One run's 25 orders are too few, as luck alone moves their share by 0.1."""
     runs = [beside_other_links(slow, deadline_ms, seed) for seed in range(6)]
@@ -117,7 +117,7 @@ def test_a_short_measured_order_with_a_tenth_of_its_time_to_spare_gets_in(action
         for target in targets:
             cluster.inject(action, target, for_s=100, value=ms)
         for _ in range(20):
-            run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+            run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1100)))
         took_ms = (order.outcome.at_ns - order.submitted_ns) / 1e6
         if action == "delay":
             order = cluster.app("b").order("a", key(10, 1.1 * took_ms))

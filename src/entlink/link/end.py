@@ -105,7 +105,7 @@ class End(metaclass=Slotted):
             lambda now: self.applications.find_readers(None, now),
         )
         self.awaits_stores = self.third_copy.awaited
-        self.watch = Watch(self.alarms, self.peer, self.hardware.station, host.load)
+        self.watch = Watch(self.alarms, self.replica, self.peer, self.hardware.station, host.load)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
             self.grants,
@@ -393,8 +393,10 @@ class End(metaclass=Slotted):
             self.qubits.closed(withdrawn, ceiling, now)
 
     def measure(self, table: peer.StreamTable) -> None:
+        """A stream with no bases gets no pairs, so a batch shows that neither end has refused."""
         orders = map(self.book.open.get, table.names)
-        self.grants.measure(table, [order.bases if order else () for order in orders])
+        bases = [order.bases if order and not order.cancelled else () for order in orders]
+        self.grants.measure(table, bases)
 
     # The station and the device
 

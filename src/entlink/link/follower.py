@@ -41,14 +41,14 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
+        decisions = records.TakenOver, records.Rebased, records.Reserved
         return {
             peer.Serve: lambda serve, now: self._open(serve.fact, serve.slot, now),
             peer.Answer: self._on_answer,
             Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.DeadlinesMoved: self._on_deadlines_moved,
             peer.Fence: self._on_fence,
-            peer.StreamTable: lambda table, _: end.measure(table),
+            peer.StreamTable: self._on_table,
             peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
             records.OrderOpened: lambda opened, now: self._open(opened, None, now),
@@ -56,6 +56,7 @@ class Follower:
                 end, end.replica.receive(said.fact), now
             ),
             records.Committed: self._on_committed,
+            records.OrderStopped: self._on_stopped,
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
             records.Found: self._on_found,
@@ -184,6 +185,12 @@ class Follower:
             if has_ticket and order.side == records.RECEIVER:
                 end.share(order, now)
 
+    def _on_table(self, table: peer.StreamTable, now: int) -> None:
+        end = self._end
+        end.measure(table)
+        for order in filter(None, map(end.book.open.get, table.names)):
+            end.applications.measures(order)
+
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):
             self._end.readout.committed(order, committed.commit)
@@ -195,6 +202,19 @@ class Follower:
     def _on_closed(self, closed: records.GrantClosed, now: int) -> None:
         if order := self._end.replica.receive(closed):
             self._end.closed(order, closed.ceiling, now)
+
+    def _on_stopped(self, stopped: records.OrderStopped, now: int) -> None:
+        """A holder hears `complete` once both ends have the seal, which outlives either's crash."""
+        end, order = self._end, self._end.book.open.get(stopped.name)
+        is_lazy = order and not stopped.failure and end.replica.may_seal_lazily(order)
+        end.replica.receive(stopped)
+        if order and is_lazy:
+            order.share_seal()
+            end.watch.expect_fact(order, now)
+            if order.side == records.REQUESTER:
+                end.changed(order, now)
+            else:
+                end.peer.send(peer.Shared(order.name), Pace.TWICE)
 
     def _on_decision(self, fact: records.Fact, now: int) -> None:
         order = self._end.replica.receive(fact)

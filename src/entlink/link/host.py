@@ -97,6 +97,9 @@ class Applications(Protocol):
     def announce(self, order: LinkOrder, now: int) -> None:
         """An ordinary order has become safe. This and the next two are each a part of `report`."""
 
+    def measures(self, order: LinkOrder) -> None:
+        """The follower's device runs the order's stream."""
+
     def sealed(self, order: LinkOrder) -> None:
         """One of an ordinary order's applications has acknowledged all its pairs."""
 

@@ -55,6 +55,8 @@ class LinkOrder(Struct, eq=False):
     """Whether this is a stored order with one grant, which has met only the usual steps so far."""
     is_shared: bool = False
     """Whether a ticket or a herald has shown that the order may be acknowledged, safe or not."""
+    firm_stamp: int = 0
+    """That of the last opening or seal that both ends have, and that needs no disk yet."""
 
     # The order's pairs
     heralded: int = 0
@@ -108,6 +110,8 @@ class LinkOrder(Struct, eq=False):
     waited_ns: int = 0
     """For how long the link has been up while the ended order had unacknowledged pairs."""
     far: FarEnd = field(default_factory=FarEnd)
+    is_brief: bool = False
+    """Whether the order is measured before any disk has it, in the epoch that admitted it."""
     watched_grant: int = 0
     """The stamp of a standing order's last grant that was given a time limit."""
     planned_for_ns: int = 0
@@ -188,7 +192,10 @@ class LinkOrder(Struct, eq=False):
         self.is_ordinary = False
 
     def share(self) -> None:
-        self.is_shared = True
+        self.is_shared, self.firm_stamp = True, self.record.opened
+
+    def share_seal(self) -> None:
+        self.firm_stamp = self.record.revision
 
     def fail(self, reason: Reason) -> None:
         """The lead calls this. The first reason stands, unless the record has a failure."""

@@ -46,7 +46,7 @@ class Steps:
             Decided: self._on_decided,
             Accepted: self._on_accepted,
             Shared: self._on_shared,
-            WantSync: lambda *_: self._replica.make_safe(is_urgent=True),
+            WantSync: self._on_want_sync,
             **dict.fromkeys((OrderArchived, Noted), self._on_news),
             **dict.fromkeys((Summary, ArchiveBacklog, Merged), catch_up),
         }
@@ -92,6 +92,8 @@ class Steps:
 
     def _on_shared(self, shared: Shared, now: int) -> None:
         if order := self._end.book.open.get(shared.name):
+            if not order.stored:
+                order.share_seal()
             self._share(order, now)
 
     def _share(self, order: LinkOrder, now: int) -> None:
@@ -127,6 +129,10 @@ class Steps:
         self._end.watch.forget(order)
         if not order.is_ordinary:
             self._end.changed(order, now)
+
+    def _on_want_sync(self, _: WantSync, now: int) -> None:
+        self._replica.await_all()
+        self._replica.make_safe(is_urgent=True)
 
     def _on_synced(self, synced: Synced, now: int) -> None:
         self._replica.synced_there(synced)

@@ -6,8 +6,10 @@ copies are lost, whatever should have followed is late, and a probe repairs the 
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
+from entlink.link.history.replica import Replica
 from entlink.link.load import Load
 from entlink.link.order import LinkOrder
+from entlink.model.brevity import BRIEF_NS
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
 from entlink.model.slotted import Slotted
@@ -24,7 +26,10 @@ _Owed = LinkOrder | str
 
 
 class Watch(metaclass=Slotted):
-    def __init__(self, alarms: Alarms, peer: Channel, station: Channel, load: Load) -> None:
+    def __init__(
+        self, alarms: Alarms, replica: Replica, peer: Channel, station: Channel, load: Load
+    ) -> None:
+        self._replica = replica
         self._load = load
         self._alarms = alarms
         self._peer = peer
@@ -38,6 +43,10 @@ class Watch(metaclass=Slotted):
 
     def expect_answer(self, name: str, now: int) -> None:
         self._expect(name, _WORK_NS, now)
+
+    def expect_fact(self, order: LinkOrder, now: int) -> None:
+        """A measured order's opening or seal is synced with its next fact, unless that is late."""
+        self._expect(order, 2 * BRIEF_NS, now)
 
     def forget_sync(self) -> None:
         self.forget(_SYNC)
@@ -80,6 +89,8 @@ class Watch(metaclass=Slotted):
         if owed and (is_moot or now - since > _LONGEST_WAIT_NS):
             del self._since[owed]  # From now on, keep-alives repair any loss.
             return
+        if not (isinstance(owed, str) or owed.stored):
+            self._replica.hasten()
         self._peer.probe()
         self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
 

@@ -24,8 +24,8 @@ _FAR = 4
 _FINE_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
 _IDLE_WAITING = 1 / 3
 """Even on an idle disk, one of a measured order's three syncs can wait for that of its outcomes."""
-_STEPS_A_BATCH = 4
-"""A measured order's last batch brings syncs for itself, its outcomes, the seal and the verdict."""
+_STEPS_A_BATCH = 3
+"""A measured order's last batch brings syncs for itself and the verdict, and the next order one."""
 
 
 class Delay(NamedTuple):
@@ -92,7 +92,7 @@ class Delays(NamedTuple):
     keeping: Delay = Delay()
     """What a hand-over loses to making sure that the device keeps the halves."""
     saving: Delay = Delay()
-    """All of a measured order's waits for the disks."""
+    """One of a measured order's waits for both disks."""
     is_sealed_at_holder: bool = False
     """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
     jitter_ns: int = 0
@@ -210,8 +210,8 @@ class Samples:
 class Saves:
     """From when a record is urgent until it is on disk: its sync, and the rest of the one before.
 
-    A measured order waits for four, so this is finer than `Samples`, and follows a spell at once.
-    The usual time is the mean. A median would miss a long wait that only one of the four has.
+    Measured orders wait for these, so this is finer than `Samples`, and follows a spell at once.
+    The usual time is the mean. A median would miss a long wait that only some of them have.
     """
 
     __slots__ = ("_ended_at", "_quick_ns", "_recent", "_steps", "_took_ns", "_waiting", "delay")

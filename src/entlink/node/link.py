@@ -64,6 +64,7 @@ class ServedLink(metaclass=Slotted):
         self._parking = parking
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
+        self.measures = self.placing.measures
         self.sealed = self.readers.sealed
         self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()

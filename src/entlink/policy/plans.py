@@ -12,6 +12,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
+from entlink.model.brevity import is_brief
 from entlink.model.delays import Delays, coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
@@ -317,11 +318,11 @@ def _fastest(
     return fastest(link, at_once, least, margin_ns, margin_ns + power_of_two(delays.grace_ns), rate)
 
 
-def _measured_plan(link: Calibration, source: Emitters, pairs: int, delays: Delays) -> Plan:
-    waits = measured_waits(delays)
+def _measured_plan(link: Calibration, source: Emitters, terms: Terms, delays: Delays) -> Plan:
+    waits = measured_waits(delays, is_brief=is_brief(terms, link, delays))
     return Plan(
         source,
-        pairs,
+        terms.pairs,
         None,
         opening_ns=waits.opening_ns,
         closing_ns=waits.closing_ns + link.herald_delay_ns,
@@ -336,7 +337,7 @@ def _plan(
 ) -> Plan:
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND, rise)
     if terms.mode == "measure":
-        return _measured_plan(link, source, terms.pairs, delays)
+        return _measured_plan(link, source, terms, delays)
     hand_over, is_set = HandOver(delays), terms.together or terms.pairs == 1
     arming_ns, closing_ns, spread_of_steps_ns = _steps(link, terms, delays, hand_over)
     # The lead arms once it hears of the follower's sync. A set is gathering by then.

@@ -116,7 +116,7 @@ class WantSync(Struct, frozen=True, array_like=True, tag=37):
 
 
 class Shared(Struct, frozen=True, array_like=True, tag=38):
-    """The follower has its own client's order on a ticket. Of any other it says `Accepted`."""
+    """The follower has its own client's order on a ticket, or the seal of one that it receives."""
 
     name: str
 
@@ -360,6 +360,8 @@ class StreamTable(Struct, frozen=True, array_like=True, tag=53):
     names: list[str]
     streams: tuple[Stream, ...]
     ranks: list[int]
+    can_wait: bool = False
+    """It only drops streams that have had all their pairs, so it applies from the next grant."""
 
 
 class Retime(Struct, frozen=True, array_like=True, tag=54):

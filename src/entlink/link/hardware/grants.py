@@ -70,7 +70,7 @@ class Grants(metaclass=Slotted):
         self._round = 0
         self._has_turns = False  # whether the queue may have a grant with a cadence
         self._takes_turns = False  # and whether its turns change the rule
-        self._table = _NO_TABLE
+        self._table, self._is_table_spent = _NO_TABLE, False
         self._rule = Rule()
         self._is_rule_unsent = False
         self._fidelity_loss = 0.0
@@ -112,6 +112,8 @@ class Grants(metaclass=Slotted):
         if self._lingers_ns:
             self._lingers_ns = 0
             self._alarms.pop((self._stop_lingering, None), None)
+        if self._is_table_spent:  # A rule that measures nothing needs no table.
+            self._table = _NO_TABLE
         self._warmth = slot.recipe.warmth
         self._retune(can_wait=True)
 
@@ -197,12 +199,13 @@ class Grants(metaclass=Slotted):
     def dropped(self, before: int) -> None:
         """In another session this end may have missed a herald, and so not kept its halves."""
         if self.generation:
-            self._hardware.device.send(Discard(before), _TWICE)
+            self._hardware.device.send(Discard(before), self._hardware.command_pace)
 
     def measure(self, table: StreamTable, bases: list[tuple[Basis, ...]]) -> None:
-        if self.generation:
+        self._is_table_spent = table.can_wait
+        if self.generation and not table.can_wait:
             self._table = table
-            self._hardware.device.send(Streams(table.streams, bases))
+            self._hardware.device.send(Streams(table.streams, bases), self._hardware.command_pace)
             self._retune()
 
     def _retune(self, *, can_wait: bool = False) -> None:

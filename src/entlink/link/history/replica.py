@@ -3,7 +3,8 @@
     down -> catching up -> serving
 
 An order is *shared* once its opening is safe, or it has a ticket and both memories have it. It is
-*firm* if it is safe, or shared with no later decision. Its own clients wait for no more than that.
+*firm* if it is safe, or lacks only such an opening, or a measured order's seal that both memories
+have. Its own clients wait for no more than that.
 
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 The end of a removed link can also serve alone, and then needs only its own disk.
@@ -17,6 +18,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from entlink.link.history import rules
 from entlink.link.history.book import APPLIERS, Book
 from entlink.link.history.catch_up import CatchUp
 from entlink.link.history.deadlines import age_us
@@ -45,6 +47,7 @@ from entlink.wire.records import (
     Notes,
     OrderArchived,
     OrderOpened,
+    OrderStopped,
     RecordedVerdict,
     TicketFact,
 )
@@ -159,7 +162,7 @@ class Replica:
 
     def is_firm(self, order: LinkOrder) -> bool:
         revision = order.record.revision
-        return revision <= self.safe_stamp or (order.is_shared and revision == order.record.opened)
+        return revision <= self.safe_stamp or revision == order.firm_stamp
 
     def stage(self, order: LinkOrder) -> Stage:
         safe_stamp = NEVER if order.is_shared else self.safe_stamp
@@ -268,14 +271,24 @@ class Replica:
             if self.book.link in self._log.links:
                 self._log.want_sync(is_urgent=is_urgent)
 
-    def hasten(self) -> None:
-        """Have both disks sync the orders on tickets, which would wait for their verdicts."""
+    def hasten(self, pace: Pace = Pace.URGENT) -> None:
+        """Have both disks sync the openings and seals that would wait for a later fact."""
+        if self.await_all():
+            self._channel.send(WantSync(), pace)
+
+    def await_all(self) -> bool:
+        """Do this end's part in that. Returns whether there were any."""
+        has_any = False
         for facts in self._own, self._received:
             if facts.unsafe and facts.awaited < (count := facts.unsafe[-1][0]):
-                facts.awaited = count
+                facts.awaited, has_any = count, True
                 self.awaits_peer |= facts.there < count
                 self.make_safe(is_urgent=True)
-                self._channel.send(WantSync())
+        return has_any
+
+    def may_seal_lazily(self, order: LinkOrder) -> bool:
+        """Whether the seal is all that a disk may lack. Two memories then do, until the verdict."""
+        return rules.has_lost_nothing(order.record) and not order.stored and self.is_safe(order)
 
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
@@ -368,7 +381,12 @@ class Replica:
         elif not isinstance(fact, Noted | TicketFact):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
-        if type(fact) is OrderOpened and fact.record.book:
-            return False  # Its ticket is on both disks.
+        if type(fact) is OrderOpened:
+            if fact.record.book or fact.record.ticket.terms.mode == "measure":
+                return False  # Its ticket is on both disks, or the lead says when to sync it.
+        elif type(fact) is OrderStopped and not fact.failure:
+            order = self.book.open.get(fact.name)
+            if order and self.may_seal_lazily(order):
+                return False
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return True

@@ -210,6 +210,13 @@ def missing(record: Record) -> int:
     return record.ticket.terms.pairs - record.committed + lost_before(record, record.committed)
 
 
+def has_lost_nothing(record: Record) -> bool:
+    """Whether no application has lost a pair, and no two disks can have lost any news."""
+    requester, receiver = record.cursors
+    has_lost = requester.lost or receiver.lost or record.settled.position
+    return not (has_lost or record.both_ends_restarted)
+
+
 def is_flawless(record: Record) -> bool:
     """Whether one grant has fulfilled the order, and its first clients have had every pair."""
     notes, (requester, receiver) = record.notes, record.cursors

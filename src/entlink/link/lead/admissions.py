@@ -17,6 +17,7 @@ from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.lead.track_record import TrackRecord
 from entlink.link.line import LONGEST_WAIT_NS, last_call
 from entlink.link.order import LinkOrder
+from entlink.model.brevity import is_brief
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
@@ -50,7 +51,7 @@ class Admissions:
         self._epochs = epochs
         self._backlogs = Backlogs(end.book)
         self._track_record = TrackRecord()
-        self._expire = expire
+        self._expire, self._advance = expire, advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, Request] = {}
         self._unjudged: dict[str, tuple[Request, int, int]] = {}  # each with its wait's two ends
@@ -321,6 +322,13 @@ class Admissions:
             end.want_arm(stamp, now)
             if order.side == REQUESTER:
                 end.watch.expect_answer(order.name, now)
+        elif not order.stored:
+            order.is_brief = is_brief(ticket.terms, end.calibration, job.delays)
+            if order.is_brief:
+                end.watch.expect_fact(order, now)
+                self._advance(order, now)
+            else:
+                end.replica.hasten(pace)
 
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """Give the policy's answer. A slow application may have had a part in any refusal."""

@@ -232,11 +232,24 @@ class Lead(metaclass=Slotted):
         ):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
             if order.vouched or not record.both_ends_restarted:
-                self._decide(records.OrderStopped(order.name, self._epochs.stamp(), None))
+                self._seal(order, now)
             elif self._end.clock.known:
                 self._end.alarms[self._expire, order] = self._end.clock.local_after(order.due)
         elif self._epochs.is_equipped():
-            self._serve(order, attended and record.receiver_bases is not None, now)
+            is_accepted = record.receiver_bases is not None or self._is_brief(order)
+            self._serve(order, attended and is_accepted, now)
+
+    def _seal(self, order: LinkOrder, now: int) -> None:
+        end, seal = self._end, records.OrderStopped(order.name, self._epochs.stamp(), None)
+        if end.replica.may_seal_lazily(order):
+            end.replica.publish(seal, Pace.URGENT)
+            end.watch.expect_fact(order, now)
+        else:
+            self._decide(seal)
+
+    def _is_brief(self, order: LinkOrder) -> bool:
+        """In its first epoch, the follower accepts or refuses it before it gets its stream."""
+        return order.is_brief and order.record.opened >> records.STAMP_BITS == self._end.book.epoch
 
     def _serve(self, order: LinkOrder, attended: bool, now: int) -> None:
         """Serve an order that has no open grant, or that is measured."""
@@ -250,7 +263,8 @@ class Lead(metaclass=Slotted):
         if not order.stored:
             reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.far.is_announced
-            if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
+            is_sure = record.opened <= end.replica.safe_stamp and record.receiver_bases
+            if (is_sure and is_announced) or self._is_brief(order):
                 waits = self._is_paused and waits_in_drain(record.ticket.terms)
                 self._streams.update(order, job, now, attended=attended and not waits)
                 reservations.streams(job, now)
@@ -449,7 +463,9 @@ class Lead(metaclass=Slotted):
             link = self._end.calibration
             fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
             commit = records.Commit(*place, seqs, bells, [batch.first_at], fidelity=fidelity)
-            self._decide(records.Committed(order.name, commit))
+            replica = self._end.replica
+            replica.publish(records.Committed(order.name, commit), replica.with_sync())
+            self._end.watch.forget(order)
             self._end.readout.committed(order, commit)
             self._end.host.log.saves.expect_steps()
         if order:

@@ -9,6 +9,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.job import Job
+from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import StreamTable
 from entlink.wire.records import STAMP_BITS
 
@@ -16,6 +17,7 @@ FIRST_BATCH_NS = SECOND // 2
 """An epoch's end loses the open batches, so an order that outlives one gets a short batch next."""
 _TRIPS_A_TABLE, _BURST = 16, 4
 _WIDEN_AFTER_NS = SECOND
+_SPENT = StreamTable([], (), [], can_wait=True)
 
 
 @dataclass(slots=True)
@@ -92,8 +94,14 @@ class MeasuredStreams:
         return running.order if running else None
 
     def drop(self, order: LinkOrder, now: int) -> None:
-        if self._running.pop(order.record.opened, None):
-            self._publish_soon(now, is_urgent=True)
+        """A stream that has had its count holds up nothing, so the devices need not hear yet."""
+        if running := self._running.pop(order.record.opened, None):
+            is_spent = running.row and running.count >= running.row[1].until
+            if is_spent and not self._running and (self._publish, None) not in self._end.alarms:
+                self._end.peer.send(_SPENT, Pace.LATER)
+                self._end.measure(_SPENT)
+            else:
+                self._publish_soon(now, is_urgent=True)
 
     def _publish_soon(self, now: int, *, is_urgent: bool) -> None:
         """No pair is measured while a table is on its way, so running streams must not change it

@@ -188,9 +188,9 @@ class Timings:
         return Delay(min(keeping.usual_ns, most_ns), most_ns)
 
     def _when_measured(self, delays: Delays, ticket: Ticket) -> Delays:
-        """The admission and the last commit are synced at both ends at once, the seal in turn."""
+        """A commit is synced at both ends at once, or in turn if the lead's disk is brisk."""
         ends = self._end.host.log.saves.delay, self._follower.saves
-        steps = *ends, *[slower(*ends)] * 2
+        steps = ends if self._end.replica.with_sync() is Pace.LATER else [slower(*ends)]
         usual_ns = sum([step.usual_ns for step in steps])
         more_ns = math.hypot(*[step.slow_ns - step.usual_ns for step in steps])
         peer, station = self._end.peer, self._end.hardware.station

@@ -217,10 +217,15 @@ class Placing:
             if not (end.leads or order.stored):  # A stored order waits for this end to arm.
                 end.role.tell(Attendance(order.name, order.attended), now)
 
+    def measures(self, order: LinkOrder) -> None:
+        """The follower runs the stream, and the lead takes a batch as its word not to refuse."""
+        if order.name in self.asked:
+            self._close(order.name)
+
     def _give_up(self, name: str, now: int) -> None:
-        """A lead that has armed an order cannot refuse it, as the receiver may have its pairs."""
+        """A lead that has served an order cannot refuse it, as the receiver may have its pairs."""
         asked, order = self.asked[name], self._end.book.open.get(name)
-        if order and order.record.book and self._end.leads:
+        if order and (order.record.book or order.record.committed) and self._end.leads:
             self._close(name)
             return
         asked.refusal = self._why_unanswered(asked.request.ticket.terms, now)
