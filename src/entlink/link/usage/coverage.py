@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
+from entlink.link.history.rules import has_lost_nothing
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
@@ -254,8 +255,13 @@ class Coverage:
     # Copying
 
     def review(self, order: LinkOrder) -> None:
-        """Old disks could undo its verdict, losses and seats, so those go at once."""
+        """Old disks could undo its verdict, losses and seats, so those go at once.
+
+        An order that was fulfilled within a deadline of 1 s can wait, as a stored one does.
+        """
         record, notes = order.record, order.record.notes
+        if record.ticket.terms.deadline_ns <= SECOND and not order.standing and _is_whole(record):
+            return
         seats = record.holder.generation, notes.seats[0].generation, notes.seats[1].generation
         lost = record.cursors[0].lost, record.cursors[1].lost
         news = record.verdict, *lost, *seats, notes.voided_through, notes.cancelled
@@ -282,3 +288,8 @@ class Coverage:
             self.unsafe.popleft()
             if self._audience.is_present and (mark is None or mark.is_urgent):
                 self._audience.wake_at = 0
+
+
+def _is_whole(record: Record) -> bool:
+    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
+    return is_fulfilled and has_lost_nothing(record)
