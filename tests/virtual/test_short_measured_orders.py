@@ -86,7 +86,7 @@ def beside_other_links(slow, deadline_ms, seed):
     return play(cluster, deadline_ms, 25)
 
 
-@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 133), ("b", 128), ("ab", 130)])
+@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 130), ("b", 127), ("ab", 128)])
 def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms):
     """One run's 25 orders are too few, as luck alone moves their share by 0.1."""
     runs = [beside_other_links(slow, deadline_ms, seed) for seed in range(6)]
