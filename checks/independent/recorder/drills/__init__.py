@@ -23,6 +23,7 @@ from . import (
     rollbacks,
     sharing,
     standing,
+    tickets,
     waits,
 )
 from .stage import Stage
@@ -38,7 +39,8 @@ def run(out: Path, prefixes: list[str], seed: int) -> None:
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS | lies.DRILLS
     light |= lost_stores.DRILLS
-    rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS | repeats.DRILLS)]
+    restarting = rollbacks.DRILLS | repeats.DRILLS | tickets.DRILLS
+    rounds = [list(drills.items()) for drills in (light, restarting)]
     loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS | groups.DRILLS
     loaded_jobs = list(loaded.items())
     cpus = len(os.sched_getaffinity(0))
