@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from functools import partial
 
 import entlink
 
@@ -20,7 +21,7 @@ CHECK = "3.37 a double crash is made good"
 
 def _until_shown(stage: Stage, trial: Callable[[Stage], bool]) -> None:
     was_shown = any(trial(stage) for _ in range(TRIALS))
-    stage.record.observe(CHECK, was_shown, f"{trial.__name__}: no ticket was ever in doubt")
+    stage.record.observe(CHECK, was_shown, f"no ticket was ever in doubt in {trial}")
 
 
 def _settled_states(stage: Stage, name: str, wanted: str) -> set[str]:
@@ -116,7 +117,8 @@ def _json_trial(stage: Stage) -> bool:
     return True
 
 
-def _python_trial(stage: Stage) -> bool:
+def _python_trial(stage: Stage, *, closes: bool = False) -> bool:
+    """A holder that `closes` while the nodes are down leaves its verdict to a later client."""
     events = []
     here, there = (str(stage.layout.credential(node, "probe")) for node in (stage.b, stage.a))
     with entlink.Client(here) as client, entlink.Client(there, on_event=events.append) as receiver:
@@ -128,19 +130,26 @@ def _python_trial(stage: Stage) -> bool:
         except (entlink.Refused, entlink.Unanswered):
             return False
         incoming = receiver.receive(timeout_s=5)
-        stage.replace_disks({}, stage.a, stage.b)
-        said = {order.outcome().state, incoming.outcome().state}
-        said |= _settled_states(stage, order.name, "failed")
+        for node in stage.a, stage.b:
+            stage.parts[node].kill()
+        left = client.close() if closes else []
+        stage.start(stage.a, stage.b)
+        with entlink.Client(here) as successor:
+            successor.hand_in(left)
+            said = {order.outcome().state} | _settled_states(stage, order.name, "failed")
+        # The receiver may have been told before a verdict was handed in.
+        said |= {incoming.outcome().state} - ({"unconfirmed"} if closes else set())
         stage.record.observe(CHECK, said == {"failed"}, (order.name, said))
-        unused = _settled_states(stage, f"{order.name[:-1]}3", "unknown")
-        stage.record.observe(CHECK, unused == {"unknown"}, (order.name, unused))
+        if not closes:
+            unused = _settled_states(stage, f"{order.name[:-1]}3", "unknown")
+            stage.record.observe(CHECK, unused == {"unknown"}, (order.name, unused))
     notices = [e for e in events if type(e).__name__ == "TicketsInDoubt" and order.name in e.orders]
     stage.record.observe("3.36 one notice, to its receiver", len(notices) <= 1, order.name)
     return bool(notices)
 
 
 def restored(stage: Stage) -> None:
-    for trial in (_json_trial, _python_trial):
+    for trial in (_json_trial, _python_trial, partial(_python_trial, closes=True)):
         _until_shown(stage, trial)
 
 
