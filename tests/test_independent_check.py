@@ -10,7 +10,7 @@ from checks.independent.checker import doctor, files
 from checks.independent.checker.findings import Findings
 from checks.independent.checker.hosts import Groups
 from checks.independent.checker.verdict import judge
-from checks.independent.recorder import run
+from checks.independent.recorder import drills, run
 from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 from tests.support.postgres import LocalPostgres, need_postgres
@@ -78,6 +78,14 @@ def test_tickets_keep_their_promises_and_forgeries_are_caught(tmp_path):
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()
     assert "MISSED" not in results.values(), results
+
+
+def test_both_kinds_of_client_make_a_double_crash_good_and_a_planned_stop_needs_none(tmp_path):
+    drills.run(tmp_path / "out", ["tickets"], 1)
+    findings = judge(files.read([tmp_path / "out"]))
+    assert not findings.broken, str(findings)
+    assert findings.passed["3.37 a double crash is made good"] >= 17
+    assert findings.passed["3.33 doubt needs two crashes"] == 2
 
 
 def test_so_has_a_database(tmp_path):

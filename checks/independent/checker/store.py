@@ -108,16 +108,17 @@ def _states_are_true(reading: dict, history: History, findings: Findings) -> Non
 
 
 def _has_gaps_of_crashes(link: dict, reading: dict, history: History) -> bool:
-    """Whether it has gaps, and each takes in a restart of an end, as that of a doubt does."""
+    """Whether its first gap takes in a restart of an end, as that of a doubt does.
+
+    The instant at which the link's records begin again can come later, and is a gap too.
+    """
     restarts = [
         (reading["wall_ms"] + fault["t"] / MS, reading["wall_ms"] + fault["end"] / MS)
         for fault in history.faults
         if fault["action"] in RESTARTS and fault["target"] in link.get("link", "").split(":")
     ]
     gaps = [(rows.ms_of(gap["from"]), rows.ms_of(gap["to"])) for gap in link.get("gaps", ())]
-    return bool(gaps) and all(
-        any(a <= end and start <= b for a, b in restarts) for start, end in gaps
-    )
+    return any(a <= end and start <= b for start, end in sorted(gaps)[:1] for a, b in restarts)
 
 
 def _refusals_are_counted(
