@@ -23,14 +23,13 @@ class Machine:
     def __init__(self, wait_ns=100_000, cpus=CPUS, more_parts=()):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.interrupts, self.is_batch = Counter(), {}
+        self.interrupts = Counter()
         self.affinity = CpuAffinity(
             cpus,
             self.idle_ns.copy,
             self.waits,
             self.confined.__setitem__,
             self.interrupts.copy,
-            self.is_batch.__setitem__,
         )
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
@@ -87,25 +86,11 @@ def test_a_busy_machines_nodes_leave_cpus_to_the_stations_until_it_is_calm():
     machine = large_machine()
     machine.run(0.25, busy=[0.7] * 12)
     machine.affinity.assign("n0", 99)
-    assert machine.confined[1] == machine.affinity.cpus_beside_nodes == [0, 1, 2, 3]
-    assert machine.confined[99] == machine.confined[139] == list(range(4, 12))
-    assert machine.is_batch[99] and not machine.is_batch[1]
+    assert machine.confined[1] == machine.affinity.cpus_beside_nodes == list(range(12))
+    assert machine.confined[99] == machine.confined[139] == list(range(1, 12))
     machine.run(0.25, busy=[0.1] * 12)
-    assert not machine.is_batch[99]
     assert machine.confined[1] == machine.confined[99] == list(range(12))
     assert machine.affinity.cpus_beside_nodes == list(range(12))
-
-
-@pytest.mark.parametrize(("stations_cores", "expected"), [(0.5, 2), (3, 4), (5.8, 6)])
-def test_the_busier_side_gets_more_cpus(stations_cores, expected):
-    machine = large_machine()
-    machine.run(0.25, busy=[0.7] * 12)
-    for _ in range(8):
-        apart = len(machine.confined[1])
-        ours, theirs = min(stations_cores / apart, 1), 5.8 / (12 - apart)
-        machine.run(0.25, busy=[ours] * apart + [theirs] * (12 - apart))
-    assert len(machine.confined[1]) == expected
-    assert sorted(machine.confined[1] + machine.confined[100]) == list(range(12))
 
 
 @pytest.mark.parametrize(("cpus", "per_s", "is_left"), [(18, 9000, 1), (18, 900, 0), (12, 9000, 0)])
@@ -114,8 +99,9 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     machine = large_machine(60, cpus)
     machine.interrupts[disks_cpu] += per_s // 4
     machine.run(1, busy=[0.7] * cpus)
-    used = machine.confined[1] + machine.confined[100]
-    assert used == [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
+    usable = [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
+    used = {cpu for pid in range(100, 160) for cpu in machine.confined[pid]}
+    assert machine.confined[1] == usable and used == {*usable} - {*range(cpus // 8)}
     machine.run(0.25, busy=[0.1] * cpus)
     assert machine.confined[100] == list(range(cpus))
 
@@ -125,11 +111,8 @@ def test_each_node_of_a_large_busy_machine_keeps_to_a_few_cpus_until_it_is_calm(
     machine.run(0.25, busy=[0.7] * 32)
     first = {pid: {*machine.confined[pid]} for pid in nodes}
     users = Counter(cpu for cpus in first.values() for cpu in cpus)
-    assert {*map(len, first.values())} == {4} and sorted(users) == list(range(10, 32))
+    assert {*map(len, first.values())} == {4} and sorted(users) == list(range(4, 32))
     assert max(users.values()) <= 1.1 * min(users.values())
-    machine.run(0.25, busy=[1] * 10 + [0.6] * 22)
-    assert machine.confined[1] == list(range(11))
-    assert all(len(first[pid] & {*machine.confined[pid]}) >= 2 for pid in nodes)
     machine.run(0.25, busy=[0.1] * 32)
     assert all(machine.confined[pid] == list(range(32)) for pid in nodes)
 

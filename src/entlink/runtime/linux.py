@@ -126,13 +126,6 @@ def set_affinity(pid: int, cpus: Iterable[int]) -> None:
                 os.sched_setaffinity(thread, new)
 
 
-def set_batch(pid: int, is_batch: bool) -> None:
-    """A batch process that wakes does not preempt another. A real-time or idle one stays so."""
-    if os.sched_getscheduler(pid) == (os.SCHED_OTHER if is_batch else os.SCHED_BATCH):
-        policy = os.SCHED_BATCH if is_batch else os.SCHED_OTHER
-        os.sched_setscheduler(pid, policy, os.sched_param(0))
-
-
 def close_files_except(*kept: int) -> None:
     """And the standard three. Before Linux 5.9, `os.closerange` tries every possible descriptor."""
     for fd in map(int, os.listdir("/proc/self/fd")):

@@ -54,6 +54,8 @@ DEFAULT_RETENTION_S = 3600
 # Links that share a process share its wake-ups, but also its one core.
 STATION_PROCESSES = 8
 LINKS_PER_STATION = (4, 150)
+_MANY_LINKS_PER_CPU = 30
+"""With more, a machine runs out of CPU time before one station process for four CPUs does."""
 
 
 class TakeoverPlan(NamedTuple):
@@ -232,8 +234,10 @@ def add_application(network: Network, node: str, app: str, weight: float) -> Non
 
 
 def default_links_per_station(links: int) -> int:
-    fewest, most = LINKS_PER_STATION
-    return min(max(math.ceil(links / STATION_PROCESSES), fewest), most)
+    (fewest, most), cpus = LINKS_PER_STATION, len(os.sched_getaffinity(0))
+    is_crowded = links > _MANY_LINKS_PER_CPU * cpus
+    processes = min(max(cpus // 4, 2), STATION_PROCESSES) if is_crowded else STATION_PROCESSES
+    return min(max(math.ceil(links / processes), fewest), most)
 
 
 def _station_groups(links: list[str], size: int, alone: Collection[str]) -> list[list[str]]:

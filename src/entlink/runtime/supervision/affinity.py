@@ -4,10 +4,10 @@ Some kernels pack light processes onto a few CPUs, though others are idle. Each 
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves, unless each process can have a CPU that no other has.
 
-A busy machine's many nodes would wait behind the long turns of its stations, so those two get
-separate CPUs. They also keep off a CPU that the disk keeps interrupting, and a node lets the one
-before it finish its turn. Among many CPUs each node keeps to a few, whose caches then still have
-some of its memory. journal/cpu-affinity.md has the measurements.
+A busy machine's many nodes leave a few CPUs to its stations and applications, which may also use
+all the others, as their waits are not measured. All keep off a CPU that the disk keeps
+interrupting. Among many CPUs each node keeps to a few, whose caches then still have some of its
+memory. journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -33,7 +33,7 @@ _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 LEAST_CPUS_TO_DIVIDE = 8
-_DIVIDED_FROM, _UNEVEN = 0.45, 0.15
+_DIVIDED_FROM = 0.45
 _MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
 _CPUS_PER_NODE, _MOST_CPUS_TO_ROAM = 4, 12
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
@@ -77,14 +77,12 @@ class CpuAffinity:
         waits: Callable[[int], tuple[int, int]],
         set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
         disk_interrupts: Callable[[], Mapping[int, int]] = dict,
-        set_batch: Callable[[int, bool], None] = lambda _pid, _is_batch: None,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
         self._set_affinity = set_affinity
-        self._set_batch = set_batch
         self._numbers: dict[str, int] = {}  # in the order in which the parts first started
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
@@ -99,11 +97,7 @@ class CpuAffinity:
         """The CPUs on which busy applications should run."""
         if self._pinned and self._is_roomy:
             return self._cpus[len(self._numbers) :]
-        return self._stations_cpus
-
-    @property
-    def _stations_cpus(self) -> list[int]:
-        return self._usable(self._cpus[: self._apart]) or self._cpus
+        return self._usable(self._cpus)
 
     @property
     def _is_roomy(self) -> bool:
@@ -130,7 +124,7 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
-        apart, disks_cpu = self._cpus_to_leave(machine, busy), self._find_disks_cpu(now - then)
+        apart, disks_cpu = self._cpus_to_leave(machine), self._find_disks_cpu(now - then)
         if (division := (apart, disks_cpu if apart else None)) != (self._apart, self._disks_cpu):
             self._apart, self._disks_cpu = division
             self._apply(self._pids, set(self._cpus))
@@ -163,30 +157,18 @@ class CpuAffinity:
         return [cpu for cpu in cpus if cpu != self._disks_cpu]
 
     def _cpus_of_node(self, node: str) -> list[int]:
-        """The nodes' CPUs overlap, so that the kernel can still even out the load.
-
-        A node keeps nearly the same ones when the stations gain or lose a CPU.
-        """
+        """The nodes' CPUs overlap, so that the kernel can still even out the load."""
         cpus = self._usable(self._cpus[self._apart :])
         if not self._apart or len(cpus) <= _MOST_CPUS_TO_ROAM:
             return cpus
         first = int(self._numbers[node] * _GOLDEN_RATIO % 1 * len(cpus))
         return (2 * sorted(cpus))[first : first + _CPUS_PER_NODE]
 
-    def _cpus_to_leave(self, machine: float, busy: Mapping[int, float]) -> int:
-        """How many CPUs the nodes should leave to the stations. The busier side gains one."""
-        cpus, apart = len(self._cpus), self._apart
-        if cpus < LEAST_CPUS_TO_DIVIDE or len(self._pids) < 3 * cpus:
-            return 0
-        if machine < (_CALM if apart else _DIVIDED_FROM):
-            return 0
-        if not apart:
-            return cpus // 3
-        sides = self._usable(self._cpus[:apart]), self._usable(self._cpus[apart:])
-        stations, nodes = (fmean([busy[cpu] for cpu in side]) for side in sides)
-        excess = stations - nodes
-        step = round(excess / abs(excess)) if abs(excess) > max(_UNEVEN, 2 / cpus) else 0
-        return min(max(apart + step, 2), cpus // 2)
+    def _cpus_to_leave(self, machine: float) -> int:
+        """How many CPUs the nodes should leave to the stations."""
+        cpus, least = len(self._cpus), _CALM if self._apart else _DIVIDED_FROM
+        is_crowded = machine >= least and len(self._pids) >= 3 * cpus
+        return cpus // LEAST_CPUS_TO_DIVIDE if is_crowded else 0
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
@@ -194,9 +176,8 @@ class CpuAffinity:
                 if cpu in self._pinned:
                     allowed = [cpu]
                 elif is_hardware(part):
-                    allowed = self._stations_cpus
+                    allowed = self._usable(self._cpus)
                 else:
                     allowed = self._cpus_of_node(part)
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
-                    self._set_batch(self._pids[part], bool(self._apart) and not is_hardware(part))

@@ -141,7 +141,6 @@ class Fleet:
             cpus,
             linux.idle_ns_by_cpu,
             linux.cpu_waits,
-            set_batch=linux.set_batch,
             disk_interrupts=linux.disk_interrupts_by_cpu,
         )
         # Under a quota, processes wait for their allowance and not for each other.
