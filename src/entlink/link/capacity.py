@@ -35,12 +35,11 @@ PROCESS = Aims(1500 * US, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1)
 MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2)
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
-_ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _CUBES, _DELAY = range(9, 16)
+_ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
 _CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP = range(16, SHARED_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
-_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 1.5
-_LONGEST_STALL_NS, _LATELY_FOR = 20 * MS, 16
+_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
 _MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _FULL_LOAD, _LEAST_LOAD = 0.95, 0.6
@@ -95,8 +94,8 @@ class Capacity:
             cells[_CPU] = cells[_ORDERS] = cells[_SHARE] = cells[_RATE] = cells[_TIMERS] = 0
             cells[_LATE] = 0
             cells[_NAME], cells[_REVIEWED_AT], cells[_GAPS] = cells[_NAME] or now, now, 1
-            cells[_CALENDAR_TO], cells[_CUBES] = cells[_BOOKED_TO], (2 * self._aims.late_ns) ** 3
-            cells[_DELAY] = coarse(2 * _DELAY_PER_LATENESS * self._aims.late_ns)
+            cells[_CALENDAR_TO], cells[_LATELY] = cells[_BOOKED_TO], self._aims.late_ns
+            cells[_DELAY] = coarse(_DELAY_PER_LATENESS * self._aims.late_ns)
         cells[WATCHED_TO] = now + _WATCH_NS
 
     def excuse(self, until: int) -> None:
@@ -112,8 +111,6 @@ class Capacity:
         cells[_TIMERS] += 1
         change_ns = min(late_ns, _MOST_ERROR * self._aims.late_ns) - cells[_LATE]
         cells[_LATE] += change_ns * max(weight, 1 / (cells[_TIMERS] + 3))
-        change = min(late_ns, _LONGEST_STALL_NS) ** 3 - cells[_CUBES]
-        cells[_CUBES] += change * max(weight / _LATELY_FOR, 1 / (cells[_TIMERS] + 10))
 
     def begin(self) -> None:
         self.cells[_ORDERS] += 1
@@ -189,8 +186,9 @@ class Capacity:
         # The cost follows gently, so very late work raises what an order books at once.
         surge = max(error / _SWAMPED, 1) ** 2 if max(cells[_SHARE], share) > least else 1
         cells[_PRICE] = min(cells[_COST] * surge, self._most_cost_ns)
-        # A plan takes a delay's tail to fall with the cube, so rare stalls count by theirs.
-        delay_ns = _DELAY_PER_LATENESS * max(cells[_CUBES] ** (1 / 3), aims.late_ns)
+        change_ns = max(cells[_LATE], aims.late_ns / 2) - cells[_LATELY]
+        cells[_LATELY] += change_ns * (weight if change_ns > 0 else weight / 4)
+        delay_ns = _DELAY_PER_LATENESS * cells[_LATELY]
         if not cells[_DELAY] / 2 < delay_ns < cells[_DELAY] * 1.5:  # A change needs new plans.
             cells[_DELAY] = coarse(delay_ns)
 
