@@ -17,10 +17,11 @@ from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
 CALM = Strain()
-BRIEF_WAIT_NS = 5 * MS
-"""A flow with more orders than turns is not kept waiting for longer. Its next order will do."""
+_BRIEF_WAIT_NS = 5 * MS
+"""Once flows take turns, so short a wait in the line would only cost the node a wake-up."""
+_LET_GO_NS = 250 * MS
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
-_PUNCTUAL_NS, _LATE_IN_A_ROW, _READ_CPU_EVERY_NS = MS // 3, 3, 10 * MS
+_PUNCTUAL_NS, _LATE_IN_A_ROW, _READ_CPU_EVERY_NS = MS // 3, 3, 20 * MS
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _MANY_NODES, _PATIENCE_PER_DELAY = 128, 5
@@ -126,8 +127,8 @@ class Load(metaclass=Slotted):
     def puts_off(self, ticket: Ticket, now: int) -> bool:
         """Whether there is no time for the order just now. Its flow then gets a later place."""
         self._asked_at = now
-        if is_late := self.wait_ns(True, 0, now) > BRIEF_WAIT_NS:
-            for capacity in self._capacities:
+        if is_late := self.wait_ns(True, 0, now) > 0:
+            for capacity in *self._capacities, *self._capacities[1:]:  # A machine has both ends.
                 capacity.ask(gaps_of(ticket), now)
             self._follow_pace(now)
         return is_late
@@ -150,7 +151,9 @@ class Load(metaclass=Slotted):
         """An order waits for the machine only at its requester's own node, and not at the peer."""
         orders_ahead *= self._spent_ns > 0
         wait_ns = self._own.wait_ns(orders_ahead, now)
-        return max(wait_ns, self._machine.wait_ns(orders_ahead, now)) if is_own else wait_ns
+        if is_own:
+            wait_ns = max(wait_ns, self._machine.wait_ns(orders_ahead, now))
+        return wait_ns - _BRIEF_WAIT_NS if self.strain.gap_ns else wait_ns
 
     def book(self, is_own: bool, now: int) -> None:
         """An order's own node books both of its ends with the machine."""
@@ -190,6 +193,7 @@ class Load(metaclass=Slotted):
         gap_ns, delay_ns = max(own[0], shared[0]), max(own[1], shared[1])
         if old.gap_ns > 0 == gap_ns or self.own_strain.gap_ns > 0 == own[0]:
             self.gaps_ended += 1
+            self._sample_at = min(self._sample_at, now + _LOOK_AGAIN_NS)
             self.announce()
         elif old.delay_ns > 0 == delay_ns or self.own_strain.delay_ns > 0 == own[1]:
             self.announce()
@@ -198,7 +202,7 @@ class Load(metaclass=Slotted):
         self._paces = (gap_ns, delay_ns), own[:2]
         self._restate(old.waits)
         is_needed = delay_ns and now - self._asked_at < 2 * gap_ns + SECOND
-        self._full_to = min(own[2] or NEVER, shared[2] or NEVER) if is_needed else NEVER
+        self._full_to = (own[2] or max(shared[2], now + _LET_GO_NS)) if is_needed else NEVER
         self.probe_at = min(self._sample_at, max(self._full_to, now + _READ_CPU_EVERY_NS))
 
     def _follow_lateness(self, late_ns: int, spans: float, now: int) -> None:
@@ -233,7 +237,7 @@ class Load(metaclass=Slotted):
             if not is_late:
                 self._calm(now)
         is_needed = now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS
-        if is_late and is_needed and not self._probes:
+        if is_late and is_needed and not (self._probes or self.strain.gap_ns):
             self._sample_at = now + max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS)
             self.probe_at = min(self.probe_at, self._sample_at)
 
