@@ -29,7 +29,9 @@ SUSPECT_AFTER_S, LOST_AFTER_S = 0.3, 0.8
 """They run from the first probe without an answer. journal/moves_model.py checks both."""
 _CALM_ROUNDS = 5
 """A host that answers is asked only this often, unless the asker stands by for it."""
-_WARDS_A_ROUND, _HOPE_S = 8, 2
+_WARDS_A_ROUND = 8
+_HOPE_S = 2
+"""After a longer silence, nothing about a host is urgent."""
 _FAREWELLS = 3
 _PURPOSE = "probe"
 _MAX_BYTES = 1024
@@ -57,7 +59,7 @@ class Probes:
         is_cut_off: Callable[[str], bool],
         on_news: Callable[[], object],
     ) -> None:
-        """The news is that a host has become suspect or lost, or has a later version."""
+        """The news is that a host is suspect or has a later version, or that a ward is lost."""
         self._revision, self._latest = Revision(), 0
         self._targets: dict[str, tuple[Endpoint, int]] = {}  # each with its rounds between probes
         self._asked = self._targets
@@ -127,7 +129,9 @@ class Probes:
             self._asked = targets
             self._answered = {host: self._answered.get(host, self._round - 1) for host in targets}
         for host, (endpoint, _) in targets.items():
-            if (silence_s := self.silence_s(host)) in (SUSPECT_AFTER_S, LOST_AFTER_S):
+            silence_s = self.silence_s(host)
+            is_urgent = host in self.wards and LOST_AFTER_S <= silence_s <= _HOPE_S
+            if is_urgent or silence_s == SUSPECT_AFTER_S:
                 self._on_news()
             is_due = self._round % _CALM_ROUNDS == 0 if silence_s > _HOPE_S else silence_s >= 0
             if is_new or is_due:

@@ -35,7 +35,6 @@ from entlink.runtime.takeover.witnesses import Witnesses
 from entlink.wire import header
 
 POLL_S = 0.25
-HURRIED_POLL_S = 0.02
 GATHER_FOR_S = 0.7
 """A standby waits this long for all hosts' reports, so that one version moves all the parts."""
 SHORTEST_LEASE_S = 2
@@ -53,7 +52,7 @@ def run_warden(layout: Layout, options: WardenOptions) -> None:
     warden = Warden(layout, options)
     while not warden.has_new_port:  # Its successor listens there.
         warden.step()
-        if caught := signal.sigtimedwait(control.SIGNALS, warden.pause_s):
+        if caught := signal.sigtimedwait(control.SIGNALS, POLL_S):
             if caught.si_signo in control.STOP:
                 warden.stop()
                 return
@@ -86,13 +85,6 @@ class Warden:
         self._renewed_at_s = self._lapsed_at_s = 0.0
         self._fetched: Revision | None = None
         self._trouble = ""
-
-    @property
-    def pause_s(self) -> float:
-        """For a moment after a host is lost, each poll adds to the outage."""
-        silences_s = map(self._probes.silence_s, self._probes.wards)
-        is_urgent = any(0 <= each - LOST_AFTER_S < GATHER_FOR_S for each in silences_s)
-        return HURRIED_POLL_S if is_urgent else POLL_S
 
     @property
     def has_new_port(self) -> bool:
