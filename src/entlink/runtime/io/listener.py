@@ -32,6 +32,8 @@ from entlink.runtime.linux import now_ns
 MAX_CONNECTIONS = 20_480
 RESERVED_FILES = 128
 """Descriptors that clients must leave for the ledger, the log and reloads."""
+CROWD_FROM = 64
+"""A party's further connections have a loop of their own, so no other's input waits behind them."""
 ACCEPTS_PER_TURN = 8
 READ_BYTES_PER_TURN = 8 * 1024
 READS_PER_TURN = 8
@@ -99,6 +101,7 @@ class _Connection:
     stream: socket.socket
     tls: TlsFilter | None
     party: _Party
+    loop: Loop
     unsent: bytearray = field(default_factory=bytearray)
     unread: bytes = b""
     """What its turn ended before."""
@@ -149,6 +152,7 @@ class ClientListener(metaclass=Slotted):
         """`application_of` is asked about a connection when the service first writes to it."""
         self._application_of = application_of
         self._loop = loop
+        self._crowd = loop.nested()
         self._service = service
         self.tls = tls
         self._socket = socket_at(place, socket.SOCK_STREAM)
@@ -224,11 +228,18 @@ class ClientListener(metaclass=Slotted):
 
     def _adopt(self, stream: socket.socket, tls: TlsFilter | None, party: _Party) -> int:
         stream.setblocking(False)
-        connection = _Connection(next(self._numbers), stream, tls, party)
+        connection = _Connection(next(self._numbers), stream, tls, party, self._loop_for(party))
         party.members[connection] = None
         self._connections[connection.number] = connection
-        self._loop.watch(stream.fileno(), partial(self._serve, connection), EPOLLIN | EPOLLRDHUP)
+        self._watch(connection)
         return connection.number
+
+    def _loop_for(self, party: _Party) -> Loop:
+        return self._loop if len(party.members) < CROWD_FROM else self._crowd
+
+    def _watch(self, connection: _Connection) -> None:
+        serve = partial(self._serve, connection)
+        connection.loop.watch(connection.stream.fileno(), serve, EPOLLIN | EPOLLRDHUP)
 
     def _serve(self, connection: _Connection, events: int) -> None:
         if events & EPOLLOUT:
@@ -313,6 +324,10 @@ class ClientListener(metaclass=Slotted):
     def _move(self, connection: _Connection, party: _Party) -> None:
         was_queued = connection in connection.party.queue
         self._leave_party(connection)
+        if (loop := self._loop_for(party)) is not connection.loop:
+            connection.loop.forget(connection.stream.fileno())
+            connection.loop = loop
+            self._watch(connection)
         connection.party = party
         party.members[connection] = None
         party.unsent_bytes += len(connection.unsent)
@@ -393,7 +408,7 @@ class ClientListener(metaclass=Slotted):
         if connection.is_lent or connection.is_held_up or connection in connection.party.queue:
             reading = EPOLLET | EPOLLRDHUP  # or else a hang-up would be reported at every turn
         writing = EPOLLOUT if connection.unsent else 0
-        self._loop.change(connection.stream.fileno(), reading | writing)
+        connection.loop.change(connection.stream.fileno(), reading | writing)
         if connection.closing and not writing:
             with contextlib.suppress(OSError):
                 connection.stream.shutdown(socket.SHUT_WR)
@@ -401,7 +416,7 @@ class ClientListener(metaclass=Slotted):
     def _drop(self, connection: _Connection) -> None:
         if self._connections.pop(connection.number, None) is None:
             return
-        self._loop.forget(connection.stream.fileno())
+        connection.loop.forget(connection.stream.fileno())
         connection.stream.close()
         self._leave_party(connection)
         connection.unsent.clear()

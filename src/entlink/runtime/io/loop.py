@@ -39,6 +39,11 @@ class Loop(Poller):
         self._epoll.unregister(fd)
         del self._handlers[fd]
 
+    def nested(self) -> "Loop":
+        """A loop that gets one turn in each of this one's, however many events it has."""
+        self.watch((inner := Loop())._epoll.fileno(), lambda _: inner.wait(0))
+        return inner
+
     def watch_signals(self, signals: Iterable[int], handler: Callable[[set[int]], None]) -> None:
         """Deliver these signals as events, including any that were blocked until now."""
         reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)

@@ -167,7 +167,7 @@ class WorkerStreams(ClientListener):
 
     def _rewatch(self, connection: _Connection) -> None:
         if connection in self._knocking:  # The kernel calls an unconnected socket hung up.
-            self._loop.change(connection.stream.fileno(), EPOLLET)
+            connection.loop.change(connection.stream.fileno(), EPOLLET)
         else:
             super()._rewatch(connection)
 
