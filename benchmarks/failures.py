@@ -144,6 +144,7 @@ def keep_idle(credential, count, pipe):
             await changed.wait()
 
     linux.raise_open_file_limit()
+    linux.give_way(19)  # They stand for other machines.
     asyncio.run(keep())
 
 
@@ -374,8 +375,9 @@ async def crowd(stage):
         stage.note("as they come", since_s)
         await asyncio.sleep(10)
         stage.note("while they idle", time.monotonic() - 10)
+        kill = partial(os.kill, stage.site.pids()[HUB], signal.SIGKILL)
         since_s = time.monotonic()
-        await stage.strike("the node is killed", [HUB], lambda: stage.site.restart(HUB))
+        await stage.strike("the node is killed", [HUB], kill)
         print(f"all were back after {await all_are_there() - since_s:.1f} s; aim 10")
         stage.note("as they return", since_s + 1)
         await asyncio.sleep(3)

@@ -1,4 +1,4 @@
-"""More clients at once than a node can greet before they give up, or see off in one turn."""
+"""More TLS clients at once than a node can greet before they give up."""
 
 import contextlib
 import ssl
@@ -7,8 +7,7 @@ import pytest
 
 from entlink.model.time import NEVER
 from entlink.runtime.config.addresses import LOOPBACK
-from entlink.runtime.io.listener import CROWD_FROM
-from tests.runtime.test_listener import rig, secure_rig  # noqa: F401
+from tests.runtime.test_listener import secure_rig  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("closed_sockets")
 
@@ -38,15 +37,3 @@ def test_the_newest_handshake_is_begun_and_finished_before_the_others(secure_rig
     allow_one_read()
     assert number not in [connection.number for connection in strangers.queue]
     assert len(strangers.queue) == 9
-
-
-def test_no_other_application_waits_behind_a_crowd_that_hangs_up(rig):  # noqa: F811
-    crowd = [rig.greet("crowd")[0] for _ in range(6 * CROWD_FROM)]
-    other, number = rig.greet("other")
-    for client in crowd:
-        client.close()
-    other.sendall(b"order\n")
-    turns = rig.loop.turns
-    rig.until(lambda: rig.data[number])
-    assert rig.loop.turns - turns <= 2
-    rig.until(lambda: len(rig.closed) == len(crowd))

@@ -250,3 +250,15 @@ def test_a_client_that_ends_its_tls_session_is_gone(secure_rig):
     rig.until(lambda: rig.closed)
     rig.listener.write(number, b"unheard")
     assert rig.data[number] == b"bye"
+
+
+def test_no_other_application_waits_behind_a_crowd_that_hangs_up(rig):
+    crowd = [rig.greet("crowd")[0] for _ in range(6 * limits.CROWD_FROM)]
+    other, number = rig.greet("other")
+    for client in crowd:
+        client.close()
+    other.sendall(b"order\n")
+    turns = rig.loop.turns
+    rig.until(lambda: rig.data[number])
+    assert rig.loop.turns - turns <= 2
+    rig.until(lambda: len(rig.closed) == len(crowd))
