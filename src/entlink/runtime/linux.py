@@ -37,6 +37,12 @@ def pidfd_open(pid: int) -> int:
         raise OSError(error.errno, f"cannot watch processes, which needs {needs}") from error
 
 
+def is_readable(fd: int, within_s: float) -> bool:
+    """It waits for a day at most."""
+    (poller := select.poll()).register(fd, select.POLLIN)
+    return bool(poller.poll(min(max(within_s, 0), 86_400) * 1000))
+
+
 def give_way(niceness: int) -> None:
     """Lower this process's priority, unless a filter of system calls forbids that."""
     with suppress(OSError):
@@ -143,11 +149,9 @@ def kill_after(pids: Iterable[int], grace_s: float) -> None:
     """Return once they have ended. Nobody else may reap them meanwhile."""
     deadline_s = time.monotonic() + grace_s
     for pid in pids:
-        poller = select.poll()
-        poller.register(ended := pidfd_open(pid), select.POLLIN)
-        if not poller.poll(max(deadline_s - time.monotonic(), 0) * 1000):
+        if not is_readable(ended := pidfd_open(pid), deadline_s - time.monotonic()):
             os.kill(pid, signal.SIGKILL)
-            poller.poll()
+            is_readable(ended, math.inf)
         os.close(ended)
 
 

@@ -23,10 +23,10 @@ from entlink.model.config import History
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.io.loop import Loop
+from entlink.runtime.linux import is_readable
 from entlink.runtime.parts import locks
 
 MAX_MESSAGE_BYTES = 256 << 10
-MAX_WAIT_S = 86_400
 
 log = logging.getLogger(__name__)
 
@@ -89,9 +89,7 @@ class Caller:
 
     def receive(self, timeout_s: float) -> bytes | None:
         """Empty if the other end has gone, and None if it is silent."""
-        poller = select.poll()
-        poller.register(self._connection, select.POLLIN)
-        if not poller.poll(min(max(timeout_s, 0), MAX_WAIT_S) * 1000):
+        if not is_readable(self._connection.fileno(), timeout_s):
             return None
         try:
             return self._connection.recv(MAX_MESSAGE_BYTES)

@@ -384,7 +384,7 @@ class Fleet:
 
     def _mourn(self, part: str, _events: int) -> None:
         child = self._children[part]
-        if not _has_ended(child.ended, deadline_s=0):
+        if not linux.is_readable(child.ended, 0):
             return  # The event was for a descriptor that has since been closed.
         self._hear(child)
         status = self._reap(part)
@@ -425,7 +425,7 @@ class Fleet:
                 os.kill(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
-                _has_ended(child.ended, deadline_s)
+                linux.is_readable(child.ended, deadline_s - time.monotonic())
         for part, child in children.items():
             self._kill(part, child)
         for part in children:
@@ -440,7 +440,7 @@ class Fleet:
                 self._reaped_cpu_s[part] += linux.cpu_s(pid)
         os.kill(child.pid, signal.SIGKILL)
         for ended in ending:
-            _has_ended(ended, time.monotonic() + STOP_GRACE_S)
+            linux.is_readable(ended, STOP_GRACE_S)
             os.close(ended)
 
     def _reap(self, part: str) -> int:
@@ -460,12 +460,6 @@ class Fleet:
 
 def _workers(part: str, child: _Child) -> list[int]:
     return [] if is_hardware(part) else linux.children(child.pid)
-
-
-def _has_ended(ended: int, deadline_s: float) -> bool:
-    poller = select.poll()
-    poller.register(ended, select.POLLIN)
-    return bool(poller.poll(max(deadline_s - time.monotonic(), 0) * 1000))
 
 
 def _fork(part: str, main: _Main) -> _Child:

@@ -2,8 +2,6 @@
 
 import logging
 import os
-import select
-from contextlib import suppress
 
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
@@ -61,10 +59,7 @@ class Wardship:
     def await_end(self) -> None:
         """Give a warden that was told to stop the time to say so in etcd."""
         if self._pid:
-            with suppress(OSError):
-                poller = select.poll()
-                poller.register(self._ended, select.POLLIN)
-                poller.poll(STOP_GRACE_S * 1000 // 2)
+            linux.is_readable(self._ended, STOP_GRACE_S / 2)
 
     def _become(self) -> None:
         linux.close_files_except(-1)
