@@ -119,6 +119,8 @@ class Groups:
             self.on_time("G1 a group ends in time", call, call["asked"], call["deadline_ms"])
             self._outcome_of(call, views[call["name"]], fulfilled[call["name"]])
         self._returns()
+        if results := {call["result"] for call in self.all["call"]}:
+            expect("0.1 the run did some work", "Group" in results, "no group was fulfilled")
 
     def _outcome_of(self, call: dict, views: list[dict], fulfilled: set[str]) -> None:
         expect, hub = self.findings.expect, call["node"]
