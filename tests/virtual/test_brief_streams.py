@@ -5,6 +5,8 @@ import pytest
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.cost import cost_of
+from entlink.lab.virtual.search.sweep import sweep
+from entlink.link.lead.lead import Lead
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
 from tests.support.virtual import audited, delivered, key, link, recorded, run_to_end
@@ -86,3 +88,24 @@ def test_an_order_that_a_cut_refuses_gives_the_receiver_no_pair(requester, recei
     run_to_end(cluster, order)
     audited(cluster)
     assert not (order.declined and delivered(cluster, receiver))
+
+
+def test_an_order_that_its_node_has_refused_is_not_measured_when_it_gets_through():
+    cluster = with_slow_disks(QUICK)
+    cluster.inject("cut", "a>b", for_s=0.32)
+    run_to_end(cluster, order := cluster.app("b").order("a", key(12, 400)))
+    audited(cluster)
+    assert order.declined
+    assert not [each for each in cluster.truth if isinstance(each, records.MeasuredBatch)]
+
+
+def test_the_seed_search_finds_a_holder_that_hears_of_a_seal_which_one_end_lacks(monkeypatch):
+    def seal_alone(lead, order, now):
+        seal(lead, order, now)
+        order.share_seal()
+        lead._end.changed(order, now)
+
+    assert not [result for result in sweep(range(30), 1, "seals") if result.failures]
+    seal = Lead._seal
+    monkeypatch.setattr(Lead, "_seal", seal_alone)
+    assert "contradiction" in (f.kind for r in sweep(range(600), 1, "seals") for f in r.failures)
