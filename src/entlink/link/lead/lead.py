@@ -261,6 +261,8 @@ class Lead(metaclass=Slotted):
         if (job := reservations.job_of(order, now)) is None:
             return
         if not order.stored:
+            if not job.remaining and rules.missing(record) <= 0:
+                return  # It only waits for its applications.
             reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.far.is_announced
             is_sure = record.opened <= end.replica.safe_stamp and record.receiver_bases
