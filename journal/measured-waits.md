@@ -41,4 +41,6 @@ The last column is the median. Luck alone moves a share of 80 orders by 0.05. Th
 
 ## What is left
 
+An order now waits for [one or two syncs](brief-streams.md), and the plan counts those. We did not repeat the 530 conditions for that.
+
 The chance is too low for deadlines within about a fifth of the time that the order needs, and can be 0 where nearly all such orders would be fulfilled.

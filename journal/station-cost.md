@@ -60,3 +60,41 @@ Each ran beside a control on the same three cores.
 A seed now gives other photons, and about a dozen tests then failed. We ran each on 12 to 16 other streams of photons, before and after the change.
 Three failed far more often afterwards. Two of those were [faults of the first set timer](set-timer.md#what-we-got-wrong), and one depended on how many epochs a start takes.
 Most of the others had always failed on a tenth to a half of the streams, and now pool several seeds.
+
+## A second ledger
+
+The aim was now half of 1.6 ms for an order. **We reached about 0.9 of it.** These are the turns of one process with 120 links of `tidewater`, after the first four changes below. The probe that timed them adds about a quarter.
+
+| Turn | For each order | µs each | µs an order |
+|---|---|---|---|
+| A herald, at its timer or at the second arm | 1.2 | 490 to 550 | 650 |
+| Releases and `Keep`, with the herald's acknowledgements | 2.2 | 170 to 230 | 440 |
+| An arm that binds nothing | 1.1 | 240 to 330 | 280 |
+| Rules and tables | 0.5 | 210 to 350 | 110 |
+| Readings of the rate | 0.8 | 140 | 110 |
+| Test pairs and batches | 0.2 | 440 to 730 | 100 |
+| Second copies and bare acknowledgements | 1.0 | 70 to 110 | 90 |
+
+`perf` puts 56% in the interpreter and 27% in the kernel. The largest single item is sending, at 11%, which is mostly the waking of the nodes. No Python function has over 5%.
+A wake-up that does nothing costs 40 to 60 µs. So eight of them, the sends, the writes and a herald's spin make a floor of about 0.8 ms before any work is done. That is the whole target.
+
+| Change | Its own effect |
+|---|---|
+| A quick link looks at a usual sample only when it ends. | The looks were 1.5 turns for each order of `swarm`, and a fifth of its station. They are now 0.4 turns. |
+| Outcomes are not acknowledged, and a local device gets its sample and table once. | Bare acknowledgements on the devices' channels were 1.2 turns an order there, and are now rare. |
+| All links read their rates on one tick, and give way to input one by one. Phases are gone. | 1.0 turns an order became 0.8, and 200 µs became 110, but with one process in place of eight. |
+| The follower's arm is acknowledged, and not the lead's, so a herald from a warm memory is the answer. | One datagram fewer for such an order. It was too small to time. |
+| Nature is saved with one `pwrite`. | Five of a set's 35 system calls. It was too small to time. |
+| All five, side by side with a control | 0.95 on `tidewater`, and 0.92 on `swarm`, in one run each |
+| The loop that reads and dates datagrams is in C. | 0.93 and 0.89 with the others, in the same runs. The hand-over's median stayed at 0.61 and 0.8 ms. |
+| [Measured orders](brief-streams.md) need one table, not two. | 0.8 of the station's cost for such an order |
+
+Looking at *every* link's sample only at its end made a link of 40 pairs a second notice noise after 60 to 100 s, not 40. So only looks that would be under 300 ms apart are skipped.
+
+| Not built | Why |
+|---|---|
+| No acknowledgement of heralds | It would save 2.4 of 11 datagrams, or about 14% by calculation. But after a cut nobody would know of a lost herald until a node's next probe. |
+| Reading the rate only while the simulator knows that the link is dim | It would save the readings, but only by knowledge that no real station has. |
+| The host's whole turn in C | By the profile it saves 13% at most. |
+
+Halving needs about three wake-ups for a set, not eight. Releases, rules and the first arm would have to wait unread until the link's next event, and then be handled together while their code is warm.

@@ -1,9 +1,10 @@
 """The audit blames the service for what a fault has done. It is a known issue."""
 
+from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from tests.support.open_bugs import fails_if
-from tests.support.virtual import audited, link
+from tests.support.virtual import audited, key, link, recorded
 
 
 @fails_if("lets_a_few_through", "the audit allows 2 s to hear of a restart, unless all is lost")
@@ -16,3 +17,18 @@ def test_a_half_may_be_dropped_once_its_peers_restart_is_heard_of(lets_a_few_thr
         cluster.inject("kill", "a", 0.05)
         cluster.run(40)
         audited(cluster)
+
+
+@fails_if("is_removed", "the audit does not count a link's removal as the end of its orders")
+def test_an_heir_may_hear_unconfirmed_at_once_of_an_order_that_a_removal_stopped(is_removed):
+    for seed in range(24):
+        cluster = Cluster([link()], seed=seed)
+        cluster.app("b").order("a", key(1, 20_000))
+        cluster.run_until(lambda cluster=cluster: recorded(cluster, records.Measured, "b"))
+        cluster.inject("kill", "b", for_s=0.4)
+        cluster.inject("wipe", "a", for_s=0.06)
+        if is_removed:
+            cluster.inject("unlink", "b>a", for_s=0.03)
+        cluster.inject("kill_app", "b", for_s=0.004)
+        cluster.finish()
+        assert cluster.audit().violations == []
