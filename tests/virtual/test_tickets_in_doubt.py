@@ -1,6 +1,7 @@
 """What becomes of the tickets of open books when both ends crash."""
 
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from entlink.lab.audit import records
@@ -10,6 +11,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.tickets import BOOK_TICKETS
 from entlink.wire import client_messages as wire
 from tests.support.bills import agreed
+from tests.support.raw_client import RawClient
 from tests.support.tickets import (
     PEER,
     PROMPT,
@@ -206,3 +208,29 @@ def test_a_former_host_that_returns_with_the_order_does_not_get_it_billed_twice(
     rows = [row for row in bill(cluster).orders if row.order == order.name and row.billed]
     assert [row.outcome for row in rows] == ["fulfilled"]
     audited(cluster)
+
+
+@EITHER_END
+def test_a_liar_restores_only_its_own_tickets_in_doubt_and_each_only_once(node):
+    def say(who, name, outcome="fulfilled", reason=None, **changes):
+        said = to_builtins(replace(PROMPT, **changes))
+        who.send("verdict", order=name, peer=PEER[node], outcome=outcome, reason=reason, terms=said)
+        cluster.run(0.1)
+        return look_up(cluster, PEER[node], name)
+
+    cluster, order = served_from_memory(node, stores=1, timing=ON_ONE_MACHINE)
+    crash(cluster)
+    lose_the_holder(cluster, node)
+    cluster.run(7)
+    liar = RawClient(cluster, node, "app", order.name.rpartition("/")[2].partition("~")[0])
+    assert say(RawClient(cluster, node, "app"), order.name) == "in_doubt"
+    assert say(liar, ticket_after(order, -1), "failed", "deadline") == "fulfilled"
+    assert say(liar, ticket_after(order, BOOK_TICKETS)) == "unknown"
+    for changes in {"pairs": 257}, {"mode": "measure"}, {"deadline_ms": 1001}:
+        assert say(liar, order.name, **changes) == "in_doubt"
+    assert say(liar, order.name, "failed", "in_doubt") == say(liar, order.name) == "failed"
+    for count, changes in enumerate(({"pairs": 256}, {"fresh": True}, {"use_within_ms": 1}), 1):
+        assert say(liar, ticket_after(order, count), **changes) == "fulfilled"
+    cluster.run(40)
+    assert len(bill(cluster).orders) == 6
+    assert not any(end_at(cluster, end).book.open for end in "ab")

@@ -103,12 +103,13 @@ class Issuer:
         return lane, int(digits) if is_known or parse_ticket(name) else 0
 
     def _book_for(self, ticket: Ticket, lane: str, number: int) -> _Issued | None:
+        """A group's legs get no tickets, whichever client places them."""
         for issued in self._by_lane.get(lane, ()):
             book, terms = issued.book, ticket.terms
             if book.first <= number < book.end and issued.is_safe and number not in issued.used:
                 is_theirs = book.receiver == ticket.receiver and book.app_id == ticket.app_id
                 fits = may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
-                return issued if is_theirs and fits else None
+                return issued if is_theirs and fits and terms.round is None else None
         return None
 
     def _renew(self, lane: str, number: int, request: Request, now: int) -> None:
