@@ -106,6 +106,15 @@ def an_unused_ticket_that_is_never_cleared(f: Forger):
     _only_faults(f, {}, {})
 
 
+@forgery("11.6")
+def a_restored_row_with_no_crash(f: Forger):
+    name = next(order.id for order in _tickets(f) if order.placing.get("chance"))
+    f.forget_faults()
+    for row in (row for reading in f.history.readings for row in reading["orders"]):
+        if row["order"] == name:
+            row.update(doubted=True, chance=0.0)
+
+
 @forgery("11.13")
 def a_ticket_in_doubt_that_is_billed(f: Forger):
     f.edit(_last_look_up(f), **DOUBT)

@@ -1,5 +1,6 @@
 """The record store's rows, compared by name with what the clients recorded, and with its sums."""
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from datetime import datetime
@@ -32,6 +33,7 @@ class Claim:
     is_calm: bool = False  # A fault may leave its wait unknown.
     unanswered_calls: int = 0
     forgotten_calls: int = 0  # if two old disks forgot it, each may have made an order
+    may_be_restored: bool = False  # It is a ticket that met a double crash.
 
 
 def key_of(row: dict) -> tuple:
@@ -107,14 +109,17 @@ def _terms_are_true(row: dict, claim: Claim, where: str, findings: Findings) -> 
     wrong = {key: row[key] for key, value in due.items() if row[key] != value}
     if claim.terms and any(row["terms"].get(key) != due for key, due in claim.terms.items()):
         wrong["terms"] = row["terms"]
-    if claim.chance is not None and abs(row["chance"] - claim.chance) > 1e-6:
+    # Its holder's verdict has no chance, and a restored order is dated when that verdict came.
+    is_restored = claim.may_be_restored and row["doubted"] and row["chance"] == 0
+    if claim.chance is not None and not is_restored and abs(row["chance"] - claim.chance) > 1e-6:
         wrong["chance"] = row["chance"], claim.chance
     admitted_ms = row["admitted_ms"]
-    if not claim.placed_ms - CLOCKS_MS <= admitted_ms <= claim.answered_ms + CLOCKS_MS:
+    latest_ms = math.inf if is_restored else claim.answered_ms + CLOCKS_MS
+    if not claim.placed_ms - CLOCKS_MS <= admitted_ms <= latest_ms:
         wrong["admitted_ms"] = admitted_ms, claim.placed_ms
     if row["hour"] != admitted_ms // 3_600_000:
         wrong["hour"] = row["hour"]
-    is_stated = row["wait_ms"] is not None or claim.is_calm
+    is_stated = row["wait_ms"] is not None or (claim.is_calm and not is_restored)
     if claim.waited_ms and is_stated and not 0 < (row["wait_ms"] or 0) <= claim.waited_ms:
         wrong["wait_ms"] = row["wait_ms"], claim.waited_ms
     findings.expect("11.6 a row's terms are true", not wrong, (where, row["order"], wrong))

@@ -53,6 +53,7 @@ def _claim(order: Order, history: History, wall_ms: float) -> Claim:
         shared=len(order.requester.got.keys() & order.receiver.got.keys()),
         is_calm=history.is_calm(order, order.submit["t"], order.deadline),
         unanswered_calls=_unanswered_calls(order),
+        may_be_restored=tickets.may_be_in_doubt(order, history),
     )
 
 
