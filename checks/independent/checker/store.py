@@ -65,7 +65,8 @@ def _unanswered_calls(order: Order) -> int:
 
 def _outcomes(order: Order, history: History) -> set[str]:
     """Those that its row may have. The last look-ups decide, where there are any."""
-    said = {entry["state"] for entry in order.reports if entry.get("final")}
+    finals = [entry for entry in order.reports if entry.get("final")]
+    said = {"unknown" if e.get("reason") == tickets.IN_DOUBT else e["state"] for e in finals}
     is_calm = history.is_calm(order, order.submit["t"], order.deadline)
     own = {order.outcome["state"]} if order.outcome else set()
     if said and said <= {"fulfilled", "failed", "unconfirmed", "unknown"}:
