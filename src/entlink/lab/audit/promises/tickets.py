@@ -34,6 +34,7 @@ def check_ticket(
     for told in (*answers, *(lookup.answer for lookup in story.lookups)):
         if told.reason == IN_DOUBT and not (
             disruptions.last_double_crash(story.link, told.at) >= _since(story, disruptions)
+            or _may_follow_the_crash(story)
         ):
             detail = "in doubt, though its link's ends had not both crashed"
             findings.violation(Kind.NEEDLESS_DOUBT, detail, story.name)
@@ -48,7 +49,12 @@ def may_be_in_doubt(story: Story, by: int | None, disruptions: Disruptions) -> b
     if not (form and form["peer"] and terms and _is_short(terms)):
         return False
     back_at = disruptions.last_double_crash(story.link, disruptions.ended if by is None else by)
-    return back_at >= _since(story, disruptions)
+    return back_at >= _since(story, disruptions) or _may_follow_the_crash(story)
+
+
+def _may_follow_the_crash(story: Story) -> bool:
+    """A client that has yet to notice its node's crash goes on with a lane that is in doubt."""
+    return bool(story.notices) and story.acknowledged_at is None
 
 
 def check_notices(history: History, disruptions: Disruptions, findings: ViolationLog) -> None:
