@@ -8,7 +8,7 @@ import pytest
 from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.search.trial import run_case
 from entlink.node.node import Node
-from entlink.node.service.readers import Readers
+from entlink.node.service.flat import FlatPath
 from entlink.wire.records import RECEIVER
 from tests.support.defects import wrap
 
@@ -34,7 +34,7 @@ def play(case, monkeypatch, steps_of=None):
     def advance(usual, node, now):
         output = usual(node, now)
         for end in () if output.more else [link.end for link in node.links]:
-            for order in [each for each in end.book.open.values() if each.is_ordinary]:
+            for order in [each for each in end.book.open.values() if each.is_flat]:
                 (seen := stages.setdefault(order, set())).add(stage(end, order))
                 if len(seen) >= steps_of(end.host.node + order.name):
                     inflated[len(seen)] += 1
@@ -73,10 +73,10 @@ def test_an_order_is_inflated_after_any_step_and_every_line_and_turn_stays_the_s
     assert len(inflated) >= 4
 
 
-@pytest.mark.parametrize("step", ["announce", "fulfilled"])
+@pytest.mark.parametrize("step", ["shared", "fulfilled"])
 def test_it_finds_a_flat_step_that_tells_a_receiver_nothing(step, monkeypatch):
-    def for_requesters(usual, readers, order, *rest):
-        return None if order.side == RECEIVER else usual(readers, order, *rest)
+    def for_requesters(usual, flat, order, now):
+        return None if order.side == RECEIVER else usual(flat, order, now)
 
-    wrap(monkeypatch, Readers, step, for_requesters)
+    wrap(monkeypatch, FlatPath, step, for_requesters)
     assert any(first_difference(n, "tickets", False, monkeypatch, Counter()) for n in range(8))

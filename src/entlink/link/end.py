@@ -276,6 +276,8 @@ class End(metaclass=Slotted):
         self._sessions = to_peer.session, to_station.agreed, to_device.agreed
         self.grants.end_epoch()
         if old_peer != to_peer.session:
+            for order in self.book.open.values():
+                order.inflate()
             self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
             if strays := self.book.strays:
                 self.peer.send(records.StrayVerdicts(strays))
@@ -304,10 +306,10 @@ class End(metaclass=Slotted):
 
         A part may change an order again meanwhile. That gets a round of its own afterwards, so no
         part is ever entered twice. Before this end has caught up nothing is done, as every open
-        order gets a round then. An order that needs this is no longer ordinary.
+        order gets a round then. An order that needs this is no longer flat.
         """
-        if order.is_ordinary:
-            order.deviate()
+        if order.is_flat:
+            order.inflate()
         if self._is_in_round:
             self._next_rounds.append(order)
         elif self.replica.caught_up:
@@ -349,8 +351,8 @@ class End(metaclass=Slotted):
         self.want_arm(order.record.opened, now)
         if order.side == records.REQUESTER and not self.leads:
             self.peer.send(peer.Shared(order.name), Pace.TWICE)
-        if order.is_ordinary:
-            self.applications.announce(order, now)
+        if order.is_flat:
+            self.applications.shared(order, now)
         else:
             self.changed(order, now)
 
@@ -441,6 +443,7 @@ class End(metaclass=Slotted):
             hold.limit -= early_ns
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
+                order.inflate()
                 self.qubits.reclaim(hold, now)
             self.unnoted = hold
         elif withdrawn := self.grants.withdrawn.get(herald.stamp):

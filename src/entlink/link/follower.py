@@ -43,7 +43,7 @@ class Follower:
         end = self._end
         decisions = records.TakenOver, records.Rebased, records.Reserved
         return {
-            peer.Serve: lambda serve, now: self._open(serve.fact, serve.slot, now),
+            peer.Serve: self._on_serve,
             peer.Answer: self._on_answer,
             Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.DeadlinesMoved: self._on_deadlines_moved,
@@ -51,7 +51,7 @@ class Follower:
             peer.StreamTable: self._on_table,
             peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
-            records.OrderOpened: lambda opened, now: self._open(opened, None, now),
+            records.OrderOpened: self._on_opened,
             peer.Restored: lambda said, now: restoring.welcome(
                 end, end.replica.receive(said.fact), now
             ),
@@ -174,16 +174,20 @@ class Follower:
         self._end.watch.forget(answer.name)
         self._end.applications.answered(answer.name, answer.quote, now)
 
-    def _open(self, fact: records.Fact, slot: Slot | None, now: int) -> None:
-        end = self._end
-        if order := end.replica.receive(fact):
-            end.watch.forget(order.name)
-            has_ticket = type(fact) is records.OrderOpened and fact.record.book
-            if has_ticket:
-                end.tickets.note(order.record)
-            end.opened(order, slot, now)
-            if has_ticket and order.side == records.RECEIVER:
-                end.share(order, now)
+    def _on_opened(self, opened: records.OrderOpened, now: int, slot: Slot | None = None) -> None:
+        end, order = self._end, self._end.replica.admit(opened)
+        if order.record.book:
+            end.tickets.note(order.record)
+        end.watch.forget(order.name)
+        end.opened(order, slot, now)
+        if order.record.book and order.side == records.RECEIVER:
+            end.share(order, now)
+
+    def _on_serve(self, serve: peer.Serve, now: int) -> None:
+        if isinstance(serve.fact, records.OrderOpened):
+            self._on_opened(serve.fact, now, serve.slot)
+        elif order := self._end.replica.receive(serve.fact):
+            self._end.opened(order, serve.slot, now)
 
     def _on_table(self, table: peer.StreamTable, now: int) -> None:
         end = self._end

@@ -94,17 +94,14 @@ class Applications(Protocol):
     def report(self, order: LinkOrder, now: int) -> None:
         """The order's record has changed in any way, or has become safe."""
 
-    def announce(self, order: LinkOrder, now: int) -> None:
-        """An ordinary order has become safe. This and the next two are each a part of `report`."""
+    def shared(self, order: LinkOrder, now: int) -> None:
+        """A flat order is now shared. This and the next each stand for `report`."""
+
+    def fulfilled(self, order: LinkOrder, now: int) -> None:
+        """A flat order's verdict is now safe."""
 
     def measures(self, order: LinkOrder) -> None:
         """The follower's device runs the order's stream."""
-
-    def sealed(self, order: LinkOrder) -> None:
-        """One of an ordinary order's applications has acknowledged all its pairs."""
-
-    def fulfilled(self, order: LinkOrder) -> None:
-        """An ordinary order's verdict is now safe."""
 
     def restored(self, order: LinkOrder) -> None:
         """A ticket in doubt has become an order."""

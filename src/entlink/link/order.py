@@ -51,8 +51,8 @@ class LinkOrder(Struct, eq=False):
     uncertainty_ns: int = 0
     """If `expires` is only a guess, how much later the truth may be."""
 
-    is_ordinary: bool = False
-    """Whether this is a stored order with one grant, which has met only the usual steps so far."""
+    is_flat: bool = False
+    """Whether the order is still on the short path of `node/service/flat.py`."""
     is_shared: bool = False
     """Whether a ticket or a herald has shown that the order may be acknowledged, safe or not."""
     firm_stamp: int = 0
@@ -185,11 +185,11 @@ class LinkOrder(Struct, eq=False):
     def begin(self) -> None:
         """This process has seen the order admitted."""
         record = self.record
-        self.is_ordinary = not self.standing and record.granted == record.ticket.terms.pairs
+        self.is_flat = not self.standing and record.granted == record.ticket.terms.pairs
 
-    def deviate(self) -> None:
+    def inflate(self) -> None:
         """From now on, every part of the end reviews the order after each change."""
-        self.is_ordinary = False
+        self.is_flat = False
 
     def share(self) -> None:
         self.is_shared, self.firm_stamp = True, self.record.opened
@@ -199,7 +199,7 @@ class LinkOrder(Struct, eq=False):
 
     def fail(self, reason: Reason) -> None:
         """The lead calls this. The first reason stands, unless the record has a failure."""
-        self.is_ordinary = False
+        self.is_flat = False
         self.failing = self.record.failure or self.failing or reason
 
     def attend(self, present: bool) -> None:

@@ -1,13 +1,6 @@
 """What one end does about the facts that both ends publish, and about any that has become safe.
 
-Nearly every order is *ordinary*: it is stored, has one grant, and is fulfilled without a hitch.
-Each of its steps concerns one or two parts of the end, and the handler here calls just those.
-
-    the order is shared     announce it to its client, and arm its grant
-    a client has all pairs  say `complete` to the holder, and stop the order's timer
-    the verdict is safe     tell both clients, and archive the order
-
-Anything else ends that for good, and `End.changed` then has every part review each change.
+`End.changed` has every part review the order, unless it is still flat.
 """
 
 from functools import partial
@@ -22,6 +15,7 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Shared, Summary, Synced, WantSync
 from entlink.wire.records import (
     RECEIVER,
+    REQUESTER,
     Accepted,
     Acked,
     Decided,
@@ -31,6 +25,8 @@ from entlink.wire.records import (
     OrderArchived,
     TicketFact,
 )
+
+_ABOUT_THE_LINK = Epoch | Removed | TicketFact
 
 
 class Steps:
@@ -42,9 +38,6 @@ class Steps:
         catch_up = partial(recovery.catch_up, self._end)
         return {
             Synced: self._on_synced,
-            Acked: self._on_acked,
-            Decided: self._on_decided,
-            Accepted: self._on_accepted,
             Shared: self._on_shared,
             WantSync: self._on_want_sync,
             **dict.fromkeys((OrderArchived, Noted), self._on_news),
@@ -66,69 +59,57 @@ class Steps:
                 if is_whole and not order.standing:
                     end.want_arm(stamp, now)
 
-    def acknowledged(self, order: LinkOrder, now: int) -> None:
-        """The record has a new acknowledgement, of either application."""
-        end = self._end
-        if not order.is_ordinary:
-            end.changed(order, now)
-        elif order.record.ended:
-            end.applications.sealed(order)
-            if end.leads and order.record.commits:  # The second one leaves the lead nothing to do.
-                end.role.advance(order, now)
-
     def decide(self, order: LinkOrder, decided: Decided, now: int) -> None:
         """Publish the verdict of the order's holder."""
         replica = self._replica
         self._decided(replica.publish(decided, replica.with_sync()) or order, now)
 
     def _on_news(self, fact: Fact, now: int) -> None:
-        if (order := self._replica.receive(fact)) and not order.is_ordinary:
+        if (order := self._replica.receive(fact)) and not order.is_flat:
             self._end.changed(order, now)
 
-    def _on_accepted(self, accepted: Accepted, now: int) -> None:
+    def on_accepted(self, accepted: Accepted, now: int) -> None:
         """From the follower, this is also its word that it has an order on a ticket."""
+        end = self._end
         if order := self._replica.receive(accepted):
-            self._share(order, now)
+            if order.record.book and end.replica.state is SERVING:
+                end.share(order, now)
+            end.changed(order, now)
 
     def _on_shared(self, shared: Shared, now: int) -> None:
         if order := self._end.book.open.get(shared.name):
-            if not order.stored:
+            if order.stored:
+                self._end.share(order, now)
+            else:
                 order.share_seal()
-            self._share(order, now)
+                self._end.changed(order, now)
 
-    def _share(self, order: LinkOrder, now: int) -> None:
-        end = self._end
-        if order.record.book and end.replica.state is SERVING:
-            end.share(order, now)
-        if not order.is_ordinary:
-            end.changed(order, now)
-
-    def _on_acked(self, acked: Acked, now: int) -> None:
+    def on_acked(self, acked: Acked, now: int) -> None:
         if order := self._replica.receive(acked):
             end, record = self._end, order.record
             if order.stored and record.grant is None:
-                end.watch.acknowledged(order)
+                if order.side == REQUESTER or not record.ended:
+                    end.watch.forget(order)
                 if order.heralded < record.committed:  # The herald that the peer has is late here.
-                    order.deviate()
                     end.hardware.station.probe()
                     end.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
-            has_missed_pairs = not order.is_ordinary and order.has_missed_pairs
-            if has_missed_pairs or record.ticket.terms.use_within_ms:  # which counts from this
+            if (
+                order.has_missed_pairs or record.ticket.terms.use_within_ms
+            ):  # which counts from this
                 end.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
-            self.acknowledged(order, now)
+            end.changed(order, now)
 
     def _give_up_on_herald(self, order: LinkOrder, now: int) -> None:
         if order.record.grant is None and self._end.grants.fence(order):
             self._end.changed(order, now)
 
-    def _on_decided(self, decided: Decided, now: int) -> None:
+    def on_decided(self, decided: Decided, now: int) -> None:
         if order := self._replica.receive(decided):
             self._decided(order, now)
 
     def _decided(self, order: LinkOrder, now: int) -> None:
         self._end.watch.forget(order)
-        if not order.is_ordinary:
-            self._end.changed(order, now)
+        self._end.changed(order, now)
 
     def _on_want_sync(self, _: WantSync, now: int) -> None:
         self._replica.await_all()
@@ -144,23 +125,20 @@ class Steps:
         end, replica = self._end, self._replica
         while safe := replica.next_safe():
             stamp, fact = safe
-            if isinstance(fact, Epoch):
-                recovery.begin_epoch(end, fact, now)
-            elif isinstance(fact, Removed):
-                recovery.begin_alone(end, now)
-            elif isinstance(fact, TicketFact):
-                end.tickets.is_safe(fact, end.applications.books_closed)
-            elif order := end.book.open.get(fact.name):
-                if not order.is_ordinary:
-                    end.changed(order, now)
-                elif stamp:
-                    if not order.is_shared:
-                        end.applications.announce(order, now)
-                elif type(fact) is Decided and fact.verdict.state == "fulfilled":
-                    end.applications.fulfilled(order)
-                    end.role.advance(order, now)
+            if isinstance(fact, _ABOUT_THE_LINK):
+                if isinstance(fact, Epoch):
+                    recovery.begin_epoch(end, fact, now)
+                elif isinstance(fact, Removed):
+                    recovery.begin_alone(end, now)
                 else:
+                    end.tickets.is_safe(fact, end.applications.books_closed)
+            elif order := end.book.open.get(fact.name):
+                if not order.is_flat:
                     end.changed(order, now)
+                elif not stamp:
+                    end.applications.fulfilled(order, now)
+                elif not order.is_shared:
+                    end.applications.shared(order, now)
             if stamp in end.grants.queue:
                 end.want_arm(stamp, now)
         if end.coverage.unsafe:

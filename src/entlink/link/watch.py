@@ -70,10 +70,6 @@ class Watch(metaclass=Slotted):
             elif order.far_cursor.through < order.heralded:
                 self._expect(order, MS, now)
 
-    def acknowledged(self, order: LinkOrder) -> None:
-        if order.side == REQUESTER or not order.record.ended:
-            self.forget(order)
-
     def forget(self, owed: _Owed) -> None:
         if self._since.pop(owed, 0):
             del self._alarms[self._probe_peer, owed]

@@ -23,6 +23,7 @@ from entlink.node.service.claims import Claims
 from entlink.node.service.crowding import ask_for_room
 from entlink.node.service.doubts import DoubtedTickets
 from entlink.node.service.far_receivers import FarReceivers
+from entlink.node.service.flat import FlatPath
 from entlink.node.service.holders import Holders
 from entlink.node.service.last_words import OwedReports
 from entlink.node.service.losses import void_through
@@ -52,7 +53,7 @@ class ServedLink(metaclass=Slotted):
         self.placing = Placing(end, self.readers, self.tally, parking)
         self.verdicts = Verdicts(end, self.steps, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
-        self.progress = Progress(end, self.steps, self.readers)
+        self.progress = Progress(end, self.readers)
         self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
@@ -65,10 +66,11 @@ class ServedLink(metaclass=Slotted):
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         self.measures = self.placing.measures
-        self.sealed = self.readers.sealed
+        self.flat = FlatPath(end, self.steps, self.placing, self.readers, self.verdicts)
+        self.shared, self.fulfilled = self.flat.shared, self.flat.fulfilled
         self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
-        end.join(self.lead or Follower(end), self, handlers)
+        end.join(self.lead or Follower(end), self, handlers | self.flat.handlers())
 
     # What its end tells it
 
@@ -87,16 +89,6 @@ class ServedLink(metaclass=Slotted):
         order = hold.order
         if hold.sent_to:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
-
-    def announce(self, order: LinkOrder, now: int) -> None:
-        if order.side == REQUESTER:
-            self.placing.acknowledged(order, now)
-        self.readers.announce(order, now)
-
-    def fulfilled(self, order: LinkOrder) -> None:
-        self.readers.fulfilled(order)
-        if order.side == REQUESTER:
-            self.verdicts.recorded(order)
 
     def report(self, order: LinkOrder, now: int) -> None:
         end, record = self.end, order.record

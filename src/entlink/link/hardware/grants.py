@@ -176,7 +176,7 @@ class Grants(metaclass=Slotted):
 
     def fence(self, order: LinkOrder) -> bool:
         """Hand over no more of the order's pairs. Returns whether it was in the queue."""
-        order.deviate()
+        order.inflate()
         for stamp, queued in self.queue.items():
             if queued.order is order:
                 order.note_fenced(stamp, order.heralded, is_final=not queued.armed)

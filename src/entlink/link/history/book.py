@@ -319,8 +319,8 @@ class Book(metaclass=Slotted):
     def _change(self, change: Change) -> LinkOrder | None:
         if order := self.open.get(change.name):
             rules.apply(order.record, change)
-            if order.is_ordinary and not rules.is_usual(order.record, change):
-                order.deviate()
+            if order.is_flat:
+                order.inflate()
             if order.outcomes and isinstance(change, Acked | Noted):
                 order.erase_acknowledged_outcomes()
             return order
@@ -331,6 +331,13 @@ class Book(metaclass=Slotted):
             return order
         return None
 
+    def admit(self, record: Record) -> LinkOrder:
+        """A new order needs no look at the archive."""
+        if record.ticket.name in self.open:
+            self.open[record.ticket.name].inflate()
+            self._close(record.ticket.name)
+        return self._open(record)
+
     def _take_opened(self, opened: OrderOpened) -> LinkOrder | None:
         return self._learn(opened.record)
 
@@ -338,7 +345,7 @@ class Book(metaclass=Slotted):
         """Anything new about a filed order opens it again, and the lead files it again."""
         name = record.ticket.name
         if order := self.open.get(name):
-            order.deviate()
+            order.inflate()
             if order.record.opened == record.opened:
                 order.record = rules.merge(order.record, record)
                 order.erase_acknowledged_outcomes()
@@ -373,7 +380,7 @@ class Book(metaclass=Slotted):
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
         if mine.record != record:
-            mine.deviate()
+            mine.inflate()
             mine.record = rules.merge(mine.record, record)
             if mine.record != record:
                 return self._learn(mine.record)

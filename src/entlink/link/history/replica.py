@@ -6,6 +6,9 @@ An order is *shared* once its opening is safe, or it has a ticket and both memor
 *firm* if it is safe, or lacks only such an opening, or a measured order's seal that both memories
 have. Its own clients wait for no more than that.
 
+The log does not get the usual facts of a stored order one by one. It gets the order's record, just
+before the next sync or any other entry. So an order on a ticket is written once, with its verdict.
+
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 The end of a removed link can also serve alone, and then needs only its own disk.
 """
@@ -64,6 +67,7 @@ LATER, TWICE = Pace.LATER, Pace.TWICE
 
 _UNWATCHED = frozenset((Accepted, OrderArchived, Found))
 """Nobody needs to know when facts of these kinds are safe."""
+_FOLDED = frozenset((Accepted, Acked, Decided))
 _BRISK_SYNC_NS = 2 * MS
 _SYNCS_TO_SPARE = 32
 _Watched = OrderOpened | Epoch | Change | Removed | TicketFact
@@ -122,6 +126,7 @@ class Replica:
         self._syncs = syncs
         self._succession = succession
         self._own, self._received = _Facts(), _Facts()
+        self._unwritten: dict[LinkOrder, None] = {}  # whose records the log has yet to get
         self._syncing_merge: CatchUp | None = None
         self._forgone: set[str] = set()  # in earlier sessions
         self._wanted: tuple[int, int] | None = None
@@ -222,6 +227,7 @@ class Replica:
     def save(self, entry: Entry, *, urgent: bool = False) -> LinkOrder | None:
         """Apply and log an entry at this end only."""
         order = self.book.apply(entry)
+        self._write_records()
         self._log.append(self.book.link, entry, urgent)
         return order
 
@@ -249,6 +255,44 @@ class Replica:
             self.catch_up.send_ahead(fact.name)
         self._channel.send(within or fact, pace)
         return self._take(fact, self._own)
+
+    def admit(
+        self, opened: OrderOpened, pace: Pace | None = None, within: Struct | None = None
+    ) -> LinkOrder:
+        """Publish a new order, or with no `pace` take the lead's.
+
+        A ticket spares it the sync. The lead says when to sync a measured order.
+        """
+        facts, record = self._received if pace is None else self._own, opened.record
+        if pace is not None:
+            self._channel.send(within or opened, pace)
+        facts.count += 1
+        facts.unsafe.append((facts.count, record.opened, opened))
+        order = self.book.admit(record)
+        if is_awaited := order.stored and not record.book:
+            facts.awaited, self.awaits_peer = facts.count, True
+        self._write_later(order, is_awaited)
+        return order
+
+    def fold(
+        self, order: LinkOrder, fact: Accepted | Acked | Decided, pace: Pace | None = None
+    ) -> None:
+        """For a flat order, this is `publish`, or with no `pace` it is `receive`."""
+        facts = self._received if pace is None else self._own
+        if pace is not None:
+            self._channel.send(fact, pace)
+        facts.count += 1
+        if type(fact) is Acked:
+            rules.apply_flat(order.record, fact)
+        else:
+            rules.apply(order.record, fact)
+            if type(fact) is Decided:
+                self.unsafe_verdicts[order.name], self._syncing_verdicts[order.name] = None, 1
+                facts.unsafe.append((facts.count, 0, fact))
+                facts.awaited, self.awaits_peer = facts.count, True
+                self._write_later(order, True)
+        if order not in self._unwritten:
+            self._write_later(order, False)
 
     def note(self, order: LinkOrder, notes: Notes) -> None:
         self.publish(Noted(order.name, notes), Pace.URGENT)
@@ -294,6 +338,7 @@ class Replica:
         return self._take(fact, self._received)
 
     def begin_sync(self) -> None:
+        self._write_records()
         self._own.syncing, self._received.syncing = self._own.count, self._received.count
         if self.catch_up and self.catch_up.awaits_sync:
             self._syncing_merge = self.catch_up
@@ -364,8 +409,23 @@ class Replica:
         else:
             is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
         order = APPLIERS[kind](book, fact)
-        self._log.append(book.link, fact, is_urgent)
+        is_usual = kind in _FOLDED and order and order.stored
+        if order and is_usual and order.record.revision == order.record.opened:
+            self._write_later(order, is_urgent)
+        else:
+            if self._unwritten:
+                self._write_records()
+            self._log.append(book.link, fact, is_urgent)
         return order
+
+    def _write_later(self, order: LinkOrder, is_urgent: bool) -> None:
+        self._unwritten[order] = self._log.links[self.book.link] = None
+        self._log.want_sync(is_urgent=is_urgent)
+
+    def _write_records(self) -> None:
+        for order in self._unwritten:
+            self._log.append(self.book.link, OrderOpened(order.record), False)
+        self._unwritten.clear()
 
     def _watch(self, fact: _Watched, facts: _Facts) -> bool:
         """Have `next_safe` return the fact in time. Returns whether anyone waits for that."""
@@ -381,10 +441,7 @@ class Replica:
         elif not isinstance(fact, Noted | TicketFact):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
-        if type(fact) is OrderOpened:
-            if fact.record.book or fact.record.ticket.terms.mode == "measure":
-                return False  # Its ticket is on both disks, or the lead says when to sync it.
-        elif type(fact) is OrderStopped and not fact.failure:
+        if type(fact) is OrderStopped and not fact.failure:
             order = self.book.open.get(fact.name)
             if order and self.may_seal_lazily(order):
                 return False

@@ -85,14 +85,15 @@ def apply(record: Record, change: Change) -> None:
             record.notes = replace(record.notes, receiver_id=change.receiver_id)
 
 
-def is_usual(record: Record, applied: Change) -> bool:
-    """Whether every stored order that is fulfilled without a hitch has such a change."""
-    if type(applied) is Acked:
-        return not applied.cursor.lost
-    if type(applied) is Decided:
-        is_taken = acknowledged(record) == record.ticket.terms.pairs
-        return is_taken and applied.verdict.state == "fulfilled"
-    return type(applied) is Accepted
+def apply_flat(record: Record, acked: Acked) -> None:
+    """As `apply`, for an order with one grant, whose acknowledgements have no losses."""
+    (requester, receiver), cursor = record.cursors, acked.cursor
+    record.cursors = (requester, cursor) if acked.side == RECEIVER else (cursor, receiver)
+    if cursor.through == record.ticket.terms.pairs:
+        grant = record.grant
+        record.commits = (commit_of(grant, cursor.through),) if grant else ()
+        record.committed, record.ended = cursor.through, True
+        record.grant = record.reservation = None
 
 
 def _apply_unusual(record: Record, change: Change) -> None:

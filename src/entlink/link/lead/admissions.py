@@ -310,8 +310,7 @@ class Admissions:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)
         pace = Pace.TWICE if used else end.replica.with_sync(request.deadline - link_now)
-        order = end.replica.publish(known, pace, Serve(known, slot) if slot else None)
-        assert order is not None
+        order = end.replica.admit(known, pace, Serve(known, slot) if slot else None)
         self.reservations.admitted(order, job, link_now)
         if not order.stored:
             self._backlogs.admitted(order)

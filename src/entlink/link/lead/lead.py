@@ -319,13 +319,13 @@ class Lead(metaclass=Slotted):
         if undecided and now < deadlines.passed_at(order):
             return  # Its holder may yet return.
         if order.name in end.replica.unsafe_verdicts or (
-            not order.is_ordinary and end.replica.unsafe_news(order)
+            not order.is_flat and end.replica.unsafe_news(order)
         ):
             return  # Filing starts the retention time, which an absent follower could outlast.
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:
             self._decide(records.OrderArchived(self._epochs.stamp(), record))
-            if not order.is_ordinary:
+            if not order.is_flat:
                 end.applications.report(order, now)
                 if not rules.is_flawless(record):
                     end.peer.probe()  # The follower's client may wait to hear that no void follows.

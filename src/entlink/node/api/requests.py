@@ -249,6 +249,8 @@ class Requests:
     ) -> None:
         if not request.peer and (name_of_link := connection.reading.get(request.order)):
             link = self._links.use(name_of_link)
+            if link and not self._parking.orders and link.flat.ack(connection, request, now):
+                return
         else:
             link = link_for(self._links, connection, request)
         if (order := self._find(link, connection, request, now, arrived or now)) and link:
@@ -276,6 +278,8 @@ class Requests:
         self, connection: ClientConnection, request: client.Verdict, now: int, arrived: int = 0
     ) -> None:
         link = self._links.to(request.peer)
+        if link and not self._parking.orders and link.flat.verdict(connection, request, now):
+            return
         if (order := self._find(link, connection, request, now, arrived or now)) and link:
             link.verdicts.decide(order, connection, request, now)
 

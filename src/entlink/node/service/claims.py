@@ -69,7 +69,7 @@ class Claims:
 
     def resume(self, order: LinkOrder, claim: Claim, now: int) -> None:
         end, connection, request = self._end, claim.connection, claim.request
-        order.deviate()
+        order.inflate()
         first = self.pending.get(order.name)
         is_repeat = first is not None and first.client == claim.client
         if first and not (is_repeat or first.connection.closed or connection.closed):

@@ -3,7 +3,6 @@
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
-from entlink.link.steps import Steps
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Lost
 from entlink.model.runs import union
@@ -16,9 +15,8 @@ from entlink.wire.records import RECEIVER, AckCursor, Acked, Notes
 
 
 class Progress:
-    def __init__(self, end: End, steps: Steps, readers: Readers) -> None:
+    def __init__(self, end: End, readers: Readers) -> None:
         self._end = end
-        self._steps = steps
         self._readers = readers
 
     def acknowledge(
@@ -66,7 +64,7 @@ class Progress:
             end.replica.flush()
         if lost and order.standing and rules.may_lose_too_much(order.record):
             end.fence(order, now)  # The next grant waits until both applications have caught up.
-        self._steps.acknowledged(order, now)
+        end.changed(order, now)
         return order
 
     def _note_last_word(self, order: LinkOrder, client: str, through: int) -> None:
@@ -85,7 +83,7 @@ class Progress:
             lost = union(order.cursor.lost, [rest])[-1:]
             losses.note_reported(end, order, order.seat.client, lost, is_unanswered=False)
             acked = Acked(order.name, order.side, AckCursor(record.committed, lost))
-            self._steps.acknowledged(end.replica.publish(acked, Pace.URGENT) or order, now)
+            end.changed(end.replica.publish(acked, Pace.URGENT) or order, now)
 
     def save_early(
         self, order: LinkOrder, connection: ClientConnection, ack: Ack | Resume, now: int

@@ -39,7 +39,7 @@ from entlink.wire.records import (
 )
 
 
-class _Reader(Struct):
+class Reader(Struct):
     connection: ClientConnection
     sent: int
     """The position of the next pair to send."""
@@ -64,27 +64,27 @@ class Readers(metaclass=Slotted):
         self._end = end
         self._tally = tally
         self._lags = lags
-        self._readers: dict[str, _Reader] = {}
-        self._watchers: dict[str, list[_Reader]] = {}
+        self.by_order: dict[str, Reader] = {}
+        self._watchers: dict[str, list[Reader]] = {}
         """Clients whose place another has taken. They hear only voids and the outcome."""
 
     def __contains__(self, order: LinkOrder) -> bool:
-        return order.name in self._readers
+        return order.name in self.by_order
 
     def connection_of(self, order: LinkOrder) -> ClientConnection | None:
-        reader = self._readers.get(order.name)
+        reader = self.by_order.get(order.name)
         return reader.connection if reader else None
 
     def is_unannounced(self, order: LinkOrder, connection: ClientConnection) -> bool:
-        reader = self._readers.get(order.name)
+        reader = self.by_order.get(order.name)
         return reader is not None and reader.connection is connection and not reader.announced
 
     def has_holder(self, order: LinkOrder) -> bool:
-        reader = self._readers.get(order.name)
+        reader = self.by_order.get(order.name)
         return reader is not None and reader.connection.client == order.holder
 
     def has_told_the_end(self, order: LinkOrder, connection: ClientConnection) -> bool:
-        reader = self._readers.get(order.name)
+        reader = self.by_order.get(order.name)
         return reader is not None and reader.connection is connection and reader.concluded
 
     def open(
@@ -93,7 +93,7 @@ class Readers(metaclass=Slotted):
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
         holds = order.side == REQUESTER and connection.client == order.holder
-        reader = self._readers[order.name] = _Reader(
+        reader = self.by_order[order.name] = Reader(
             connection, sent, resume_from is not None, holds
         )
         reader.backlog_end = order.record.committed
@@ -122,7 +122,7 @@ class Readers(metaclass=Slotted):
         A client that comes `is_afresh` does not say what it has had. If it has read a standing
         order before and let go, it therefore counts as its own successor.
         """
-        if (last := self._readers.get(order.name)) and last.connection is not connection:
+        if (last := self.by_order.get(order.name)) and last.connection is not connection:
             is_another, held = last.connection.client != connection.client, last.holds
             if is_another and held:
                 self.report(order, now)  # The old holder hears that it is replaced, or the outcome.
@@ -135,7 +135,7 @@ class Readers(metaclass=Slotted):
             self._note_seat(order, connection)
         self.open(order, connection, resume_from)
         if order.stored and order.side == RECEIVER and order.seat.generation:
-            self._readers[order.name].came_at = now
+            self.by_order[order.name].came_at = now
             self._end.peer_word.want(now, now)
         self._end.attend(order, True, now)
         self._end.changed(order, now)
@@ -149,7 +149,7 @@ class Readers(metaclass=Slotted):
 
     def offer_again(self, order: LinkOrder) -> None:
         """The order has been accepted anew, perhaps in other bases than its reader was told."""
-        if reader := self._readers.get(order.name):
+        if reader := self.by_order.get(order.name):
             reader.announced = False
 
     def watch(
@@ -160,7 +160,7 @@ class Readers(metaclass=Slotted):
         news.attended, news.claim = True, claim
         connection.send(news)
         self.stop_watching(order, connection)
-        self._watchers.setdefault(order.name, []).append(_Reader(connection, 0, True, False))
+        self._watchers.setdefault(order.name, []).append(Reader(connection, 0, True, False))
 
     def stop_watching(self, order: LinkOrder, connection: ClientConnection) -> None:
         watchers = self._watchers.pop(order.name, [])
@@ -176,7 +176,7 @@ class Readers(metaclass=Slotted):
                 hold.limit = now
             if record.ended or record.verdict:  # That news has waited for a late herald.
                 self._end.alarms[self.report, order] = now
-        if reader := self._readers.get(order.name):
+        if reader := self.by_order.get(order.name):
             reader.unsent.append(hold)
             if reader.announced:
                 self._send_stored(order, reader, now)
@@ -186,7 +186,7 @@ class Readers(metaclass=Slotted):
 
         A leg's wait for its round is a part of its hold, and no lag of the application.
         """
-        reader = self._readers.get(order.name)
+        reader = self.by_order.get(order.name)
         while reader and reader.untaken and reader.untaken[0].end <= through:
             hold = reader.untaken.pop(0)
             in_time = not (lost and covers(lost, hold.position))
@@ -200,30 +200,11 @@ class Readers(metaclass=Slotted):
             elif order.record.ticket.terms.round is None:
                 self._lags.taken(order.app, at - hold.since, at, in_time=False)
 
-    def announce(self, order: LinkOrder, now: int) -> None:
-        if not (reader := self._readers[order.name]).announced:
-            self._announce(order, reader, now)
-
-    def sealed(self, order: LinkOrder) -> None:
-        reader, record = self._readers[order.name], order.record
-        if record.cursors[RECEIVER].through < record.committed or reader.concluded:
-            return
-        if order.side == RECEIVER:
-            reader.connection.incoming.discard(order.name)
-        elif reader.sent >= record.committed:
-            self._conclude(order, reader)
-
-    def fulfilled(self, order: LinkOrder) -> None:
-        if order.side == RECEIVER and not (reader := self._readers[order.name]).concluded:
-            ended = client.Ended(order.name, "fulfilled", None, order.record.committed)
-            reader.connection.send(ended)
-        self._unlink(order.name)
-
     def report(self, order: LinkOrder, now: int) -> None:
         """Tell the order's reader whatever is safe and new to it."""
         if self._watchers and order.name in self._watchers:
             self._report_to_watchers(order)
-        if (reader := self._readers.get(order.name)) is None:
+        if (reader := self.by_order.get(order.name)) is None:
             return
         record, is_open = order.record, order.name in self._end.book.open
         if record.holder.earlier and self._dismiss_if_replaced(order, reader, now):
@@ -263,7 +244,7 @@ class Readers(metaclass=Slotted):
 
     def urge(self, order: LinkOrder, *, expired: bool = False, crowded: bool = False) -> None:
         """Ask the order's reader to give up pairs."""
-        if reader := self._readers.get(order.name):
+        if reader := self.by_order.get(order.name):
             void = replace(_void(order, reader), expired=expired, crowded=crowded)
             void.cancelled = order.record.notes.cancelled
             reader.connection.send(void)
@@ -287,7 +268,7 @@ class Readers(metaclass=Slotted):
         if not is_open:
             del self._watchers[order.name]
 
-    def _dismiss_if_replaced(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
+    def _dismiss_if_replaced(self, order: LinkOrder, reader: Reader, now: int) -> bool:
         """Tell a holder of a take-over, once that is safe. Returns whether it reads no more."""
         is_replaced = reader.holds and reader.connection.client != order.record.holder.client
         if not (is_replaced and self._end.replica.is_safe(order)):
@@ -298,7 +279,7 @@ class Readers(metaclass=Slotted):
             self.detach(order, now)
         return news.state == "running"
 
-    def _announce(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
+    def _announce(self, order: LinkOrder, reader: Reader, now: int) -> bool:
         """Acknowledge or offer an order that is shared and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection
         if not (replica.is_shared(order) and replica.is_safely_settled(order)):
@@ -308,7 +289,6 @@ class Readers(metaclass=Slotted):
         if is_unpaired and order.side == REQUESTER and not order.is_shared:
             given_up = given_up or Reason.NO_SUCH_LINK  # The other disk may never have had it.
         if given_up or not is_accepted(order):  # The client may have missed that refusal.
-            order.deviate()
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
                 self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
@@ -319,6 +299,11 @@ class Readers(metaclass=Slotted):
             failure = given_up or record.failure  # Its periods may just have run out.
             self._refuse(order, connection, failure or Reason.LINK_DOWN, now)
             return False
+        self.tell_admission(order, reader, now)
+        return True
+
+    def tell_admission(self, order: LinkOrder, reader: Reader, now: int) -> None:
+        record, connection = order.record, reader.connection
         if order.side == REQUESTER:
             order.acknowledged = True
             self._tally.counters["acknowledged"] += 1
@@ -340,11 +325,10 @@ class Readers(metaclass=Slotted):
             if 0 < order.margin_ns < 4 * connection.clock.blur_ns(connection.heard_at, now):
                 connection.ping(now)
         reader.announced = True
-        return True
 
     def _give_up_on_receiver(self, order: LinkOrder, now: int) -> None:
         """A restart may have undone the receiver's refusal, so this end fails the order."""
-        reader, record = self._readers.get(order.name), order.record
+        reader, record = self.by_order.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
         if is_unanswered and not (record.ended or is_accepted(order)):
             self._end.cancel(order, troubles.of_link(self._end, now) or Reason.NOT_ACCEPTING, now)
@@ -372,12 +356,12 @@ class Readers(metaclass=Slotted):
             self._tally.refuse(connection, ticket, quote, now, is_counted=is_counted)
             self._unlink(order.name)
 
-    def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:
+    def _send_period(self, order: LinkOrder, reader: Reader, now: int) -> None:
         if period := handover.period(self._end, order, now):
             reader.has_period = True
             reader.connection.send(period)
 
-    def _send_stored(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
+    def _send_stored(self, order: LinkOrder, reader: Reader, now: int) -> bool:
         """Returns whether every known pair has now been sent. A qubit is handed over once."""
         end, connection = self._end, reader.connection
         while reader.unsent:
@@ -412,13 +396,13 @@ class Readers(metaclass=Slotted):
             self._send_lost(order, reader, known)
         return reader.sent >= order.record.committed
 
-    def _send_lost(self, order: LinkOrder, reader: _Reader, stop: int) -> None:
+    def _send_lost(self, order: LinkOrder, reader: Reader, stop: int) -> None:
         start = max(reader.sent, order.cursor.through)
         for pairs in handover.lost_pairs(self._end, order, reader.connection.client, start, stop):
             reader.connection.send(pairs)
         reader.sent = stop
 
-    def _send_measured(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
+    def _send_measured(self, order: LinkOrder, reader: Reader, now: int) -> bool:
         """Returns whether every safe pair has now been sent."""
         reader.sent = max(reader.sent, order.cursor.through)
         for commit in order.record.commits:
@@ -444,7 +428,7 @@ class Readers(metaclass=Slotted):
         if order.side == REQUESTER:  # Each pair is counted at one end only.
             self._tally.counters["pairs"] += pairs
 
-    def _send_void(self, order: LinkOrder, reader: _Reader) -> None:
+    def _send_void(self, order: LinkOrder, reader: Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
         runs, settled = losses.void(self._end.link, order), order.record.settled
         is_safe = reader.sent > settled.committed
@@ -456,7 +440,7 @@ class Readers(metaclass=Slotted):
             cancelled = order.record.notes.cancelled
             reader.connection.send(replace(_void(order, reader), cancelled=cancelled))
 
-    def _conclude(self, order: LinkOrder, reader: _Reader) -> None:
+    def _conclude(self, order: LinkOrder, reader: Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
         record, connection = order.record, reader.connection
         event: client.Complete | client.Ended
@@ -480,18 +464,18 @@ class Readers(metaclass=Slotted):
         connection.send(event)
 
     def _unlink(self, name: str) -> None:
-        if reader := self._readers.pop(name, None):
+        if reader := self.by_order.pop(name, None):
             reader.connection.reading.pop(name, None)
             reader.connection.incoming.discard(name)
 
 
-def _say_whether_more_may_follow(order: LinkOrder, reader: _Reader, more: bool) -> None:
+def _say_whether_more_may_follow(order: LinkOrder, reader: Reader, more: bool) -> None:
     """While a link is down, a failed order stays open for longer than a client would guess."""
     if more != reader.more:
         reader.more = more
         reader.connection.send(_void(order, reader))
 
 
-def _void(order: LinkOrder, reader: _Reader) -> client.Void:
+def _void(order: LinkOrder, reader: Reader) -> client.Void:
     in_doubt = losses.in_doubt(order, reader.void)
     return client.Void(order.name, reader.void, reader.settled, reader.more, in_doubt=in_doubt)

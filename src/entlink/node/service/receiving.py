@@ -104,7 +104,10 @@ class Receiving:
         accepted = Accepted(
             order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline, app_id
         )
-        self._end.replica.publish(accepted, pace)
+        if order.is_flat:
+            self._end.replica.fold(order, accepted, pace)
+        else:
+            self._end.replica.publish(accepted, pace)
 
     def _adopt(self, order: LinkOrder, newcomer: ClientConnection | None, now: int) -> None:
         """If both ends restarted, the earlier client may have had a sealed order's stored pairs.

@@ -114,11 +114,8 @@ class Verdicts:
             return
         is_over = order.name not in end.book.open or (record.ended and end.replica.is_safe(order))
         if is_over or not order.stored:
-            self.recorded(order)
-
-    def recorded(self, order: LinkOrder) -> None:
-        for connection in self.unrecorded.pop(order.name):
-            connection.send(client.Recorded(order.name))
+            for connection in self.unrecorded.pop(order.name):
+                connection.send(client.Recorded(order.name))
 
     def speak_for_heir(self, order: LinkOrder, now: int, *, is_holder_gone: bool) -> None:
         """A client has asked to take over an order that has ended, and awaits the answer."""
@@ -177,17 +174,29 @@ class Verdicts:
         elif due < now + HOUSEKEEPING_NS:
             end.alarms[self.await_verdict, order] = due
 
+    def count(
+        self,
+        order: LinkOrder,
+        holder: ClientConnection,
+        said: client.Verdict,
+        verdict: RecordedVerdict,
+        now: int,
+    ) -> int:
+        """Count an order's first verdict. Returns its wait in microseconds, or 0 if unknown."""
+        record, terms, wait_ns = order.record, order.record.ticket.terms, None
+        is_prompt = not (terms.is_resumable or said.client)  # A repeat comes later.
+        if is_prompt and record.submitted is not None and record.submitted >= holder.greeted_at:
+            wait_ns = min(max(said.now - record.submitted, 0), terms.deadline_ns)
+        self._tally.decided(record, verdict, wait_ns, now)
+        return wait_ns // US if wait_ns else 0
+
     def _record(
         self, order: LinkOrder, holder: ClientConnection, request: client.Verdict, now: int
     ) -> None:
         end, record = self._end, order.record
-        verdict, wait_ns = statements.verdict(end, order, request, now), None
+        verdict, after_us = statements.verdict(end, order, request, now), 0
         if record.verdict is None or record.verdict.state == "unconfirmed":
-            terms = record.ticket.terms
-            is_prompt = not (terms.is_resumable or request.client)  # A repeat comes later.
-            if is_prompt and record.submitted is not None and record.submitted >= holder.greeted_at:
-                wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
-            self._tally.decided(record, verdict, wait_ns, now)
+            after_us = self.count(order, holder, request, verdict, now)
             self._undecided.discard(order)
         elif not record.verdict.refused:
             verdict = record.verdict
@@ -198,8 +207,7 @@ class Verdicts:
         else:
             self.unrecorded[order.name] = [holder]
         if verdict != record.verdict:
-            after_us = wait_ns // US if wait_ns else 0
-            if not wait_ns and record.ticket.terms.is_resumable:
+            if record.ticket.terms.is_resumable:
                 after_us = deadlines.age_us(order, now)
             self._steps.decide(order, Decided(order.name, verdict, after_us), now)
         else:

@@ -44,7 +44,7 @@ class DiskWaits:
         if (done := is_done(order)) or self._by_app[connection.app] >= MAX_OPEN_PER_APPLICATION:
             answer(done, now)
             return
-        order.deviate()
+        order.inflate()
         self._end.replica.hasten()
         wait = _Wait(order.name, connection, is_done, answer, now + PATIENCE_NS)
         self.by_order.setdefault(order.name, []).append(wait)
