@@ -76,7 +76,10 @@ class Recipe(Struct, frozen=True, array_like=True, omit_defaults=True):
     handicap: Handicap | None = None
     """On a tunable link. The ages above include it."""
     empties: bool = False
-    """Whether the station drops every half so far, when the grant's turn comes."""
+    """Whether the station drops every half so far, when the grant's turn comes.
+
+    It does not if it can fill the grant from them, unless the order has asked for fresh pairs.
+    """
 
     @property
     def cutoff_ns(self) -> int:

@@ -361,9 +361,6 @@ class Station:
             if grant.nonce != optics.nonce or (turn and now < turn.opens) or not is_vouched:
                 optics.trigger = None
                 return min(until, expires)
-            if recipe.empties and not first.has_emptied:
-                first.has_emptied = True
-                self._drop(now)
             if turn:
                 # A turn that brought no set can leave the memory full of halves that are too old.
                 if first.period <= first.last_turn < turn.period and self._hold_up_a_turn(now):
@@ -377,6 +374,11 @@ class Station:
                 recipe.handicap,
             )
             usable = optics.usable(trigger, now)
+            if recipe.empties and not first.has_emptied:
+                first.has_emptied = True
+                if first.arm.is_fresh or len(usable) < wanted:
+                    self._drop(now)
+                    continue
             if usable and (
                 len(usable) >= trigger.pairs or now - usable[0][0] >= trigger.patience_ns
             ):

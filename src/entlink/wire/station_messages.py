@@ -11,7 +11,7 @@ from entlink.wire.records import Grant
 
 
 class Arm(Struct, frozen=True, array_like=True, tag=1):
-    """Both disks have this grant. An end says so once, and never for a grant of an earlier run."""
+    """The sender's disk has this grant or its ticket. It says so once, in the grant's session."""
 
     grant: Grant
     slot: Slot
@@ -22,6 +22,8 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
     hold_ns: int = NEVER
     owners: int = 0
     """A checksum of the names of its order's two applications."""
+    is_fresh: bool = False
+    """Whether its order has asked for pairs that are made after its turn comes."""
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):

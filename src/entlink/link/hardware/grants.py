@@ -137,7 +137,8 @@ class Grants(metaclass=Slotted):
             self._hardware.device.acknowledge()  # That datagram carries the rule.
         record = queued.order.record
         owners = crc32(f"{queued.order.flow}>{record.ticket.receiver}".encode())
-        about = self._fidelity_loss, record.opened, record.ticket.terms.hold_ns, owners
+        terms = record.ticket.terms
+        about = self._fidelity_loss, record.opened, terms.hold_ns, owners, terms.fresh
         arm = Arm(queued.grant, queued.slot, *about)
         self._hardware.station.send(arm, self._hardware.arm_pace)
         return queued.slot
