@@ -430,7 +430,7 @@ class End(metaclass=Slotted):
                 not queued.order.is_shared
             ):  # The other end has armed it, which is as good as its word.
                 self.share(queued.order, now)
-            self.heralds.keep(herald, queued.order.record.ticket.terms, queued.slot.recipe, now)
+            self.heralds.keep(herald, queued.order.terms, queued.slot.recipe, now)
         else:
             self.heralds.spare(herald, now)
 

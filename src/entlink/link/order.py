@@ -9,7 +9,7 @@ from bisect import insort
 from msgspec import Struct, field
 
 from entlink.link.history.entries import SavedOutcomes
-from entlink.model.orders import Lost, Reason
+from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 from entlink.wire.peer_messages import Fenced
@@ -40,6 +40,8 @@ class LinkOrder(Struct, eq=False):
     side: int
     app: str
     """The application at this end."""
+    terms: Terms
+    hold_ns: int
     stored: bool
     standing: bool
 
@@ -127,8 +129,9 @@ class LinkOrder(Struct, eq=False):
         flow = ticket.name.rpartition("/")[0]
         origin, _, requester = flow.partition("/")
         side, app = (REQUESTER, requester) if origin == node else (RECEIVER, ticket.receiver)
-        stored, standing = ticket.terms.mode == "keep", ticket.terms.periods is not None
-        return cls(record, ticket.name, flow, side, app, stored, standing, record.deadline)
+        terms = ticket.terms
+        kind = terms, terms.hold_ns, terms.mode == "keep", terms.periods is not None
+        return cls(record, ticket.name, flow, side, app, *kind, record.deadline)
 
     @property
     def cursor(self) -> AckCursor:
@@ -184,8 +187,8 @@ class LinkOrder(Struct, eq=False):
 
     def begin(self) -> None:
         """This process has seen the order admitted."""
-        record = self.record
-        self.is_flat = not self.standing and record.granted == record.ticket.terms.pairs
+        grant = self.record.grant
+        self.is_flat = bool(grant and len(grant.bells) == self.terms.pairs and not self.standing)
 
     def inflate(self) -> None:
         """From now on, every part of the end reviews the order after each change."""

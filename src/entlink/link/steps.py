@@ -55,7 +55,7 @@ class Steps:
         self._take_safe_facts(now)
         for stamp in end.replica.on_own_disk() if end.grants.queue and end.leads else ():
             if (queued := end.grants.queue.get(stamp)) and (order := queued.order).side == RECEIVER:
-                is_whole = len(queued.grant.bells) == order.record.ticket.terms.pairs
+                is_whole = len(queued.grant.bells) == order.terms.pairs
                 if is_whole and not order.standing:
                     end.want_arm(stamp, now)
 

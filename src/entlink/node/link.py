@@ -88,7 +88,7 @@ class ServedLink(metaclass=Slotted):
     def freed(self, hold: Hold, now: int) -> None:
         order = hold.order
         if hold.sent_to:
-            self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
+            self._lags.freed(order.app, now - hold.since - order.hold_ns, now)
 
     def report(self, order: LinkOrder, now: int) -> None:
         end, record = self.end, order.record

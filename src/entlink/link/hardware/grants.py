@@ -8,6 +8,7 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 
 from bisect import bisect_left
 from dataclasses import dataclass
+from operator import attrgetter
 from zlib import crc32
 
 from msgspec import Struct
@@ -29,6 +30,7 @@ from entlink.wire.records import Epoch, Grant
 from entlink.wire.station_messages import Arm, Herald, Withdraw
 
 _LATER, _TWICE = Pace.LATER, Pace.TWICE
+_TURN = attrgetter("slot.rank", "grant.stamp")
 _BRIEF_HOLD_MS = 5
 _NO_TABLE = StreamTable([], (), [])
 _REMEMBERED_FENCES = 128
@@ -104,7 +106,7 @@ class Grants(metaclass=Slotted):
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.note_made(grant.position)
-        terms = order.record.ticket.terms
+        terms = order.terms
         self._set_timer = set_timer_for(terms, slot.recipe, self._hardware.calibration)
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         if order.standing or terms.start_ms is not None:
@@ -135,10 +137,9 @@ class Grants(metaclass=Slotted):
         if self._is_rule_unsent:
             self._is_rule_unsent = False
             self._hardware.device.acknowledge()  # That datagram carries the rule.
-        record = queued.order.record
-        owners = crc32(f"{queued.order.flow}>{record.ticket.receiver}".encode())
-        terms = record.ticket.terms
-        about = self._fidelity_loss, record.opened, terms.hold_ns, owners, terms.fresh
+        order, record = queued.order, queued.order.record
+        owners = crc32(f"{order.flow}>{record.ticket.receiver}".encode())
+        about = self._fidelity_loss, record.opened, order.hold_ns, owners, order.terms.fresh
         arm = Arm(queued.grant, queued.slot, *about)
         self._hardware.station.send(arm, self._hardware.arm_pace)
         return queued.slot
@@ -166,7 +167,7 @@ class Grants(metaclass=Slotted):
             if self._lingers_ns:
                 until = self._hardware.clock.local_after(herald.bound_at + self._lingers_ns)
                 self._alarms[self._stop_lingering, None] = until
-            is_brief = order.record.ticket.terms.hold_ms <= _BRIEF_HOLD_MS
+            is_brief = order.terms.hold_ms <= _BRIEF_HOLD_MS
             self._retune(can_wait=is_brief and not self.queue)
         elif herald.turn and self._takes_turns:
             self._retune()
@@ -238,10 +239,11 @@ class Grants(metaclass=Slotted):
         """The rule follows from the queue alone, so both ends come to the same one."""
         table = self._table
         if queue:
-            rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in queue.items()])
-            slot = queue[stamp].slot
-            first, recipe = bisect_left(table.ranks, rank), slot.recipe
-            return Rule(recipe.cutoff_ns, first, 0, 0, recipe.ramp, queue[stamp].set_timer)
+            head, *others = queue.values()
+            head = min(head, *others, key=_TURN) if others else head
+            first = bisect_left(table.ranks, head.slot.rank) if table.ranks else 0
+            recipe = head.slot.recipe
+            return Rule(recipe.cutoff_ns, first, 0, 0, recipe.ramp, head.set_timer)
         # An idle link attempts too, or its station could not see the rate change.
         warmth, shared = self._warmth, NEVER if table.streams and not self._lingers_ns else 0
         if not warmth.cutoff_ns:

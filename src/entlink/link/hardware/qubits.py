@@ -138,7 +138,7 @@ class Qubits:
     def hold(
         self, order: LinkOrder, grant: Grant, end: int, herald: Herald, is_kept: bool, now: int
     ) -> Hold:
-        hold_ns, position = hold_ns_of(order.record.ticket.terms), end - len(herald.halves)
+        hold_ns, position = hold_ns_of(order.terms), end - len(herald.halves)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         numbered = enumerate(herald.halves, grant.seq + position - grant.position)
         halves = {f"{prefix}{seq:012x}": half for seq, half in numbered}
@@ -247,7 +247,7 @@ class Qubits:
         far = hold.order.far_cursor
         is_there = far.through >= hold.end and not covers(far.lost, hold.position)
         reclaim_at = max(used_until, 0 if is_there or hold.waived_there else limit)
-        use_ms = hold.order.record.ticket.terms.use_within_ms
+        use_ms = hold.order.terms.use_within_ms
         if use_ms and hold.sent_to and not (hold.waived_here or hold.waived_there):
             # The other application may have got its halves later, and has its time to use them.
             hold.heard_there_at = min(hold.heard_there_at, now if is_there else limit)
@@ -269,7 +269,7 @@ class Qubits:
     def _keep(self, hold: Hold) -> None:
         if not hold.is_kept:
             hold.is_kept, herald = True, hold.herald
-            self._commands.keep(herald.halves, kept_until(herald, hold.order.record.ticket.terms))
+            self._commands.keep(herald.halves, kept_until(herald, hold.order.terms))
 
     def _review(self, order: LinkOrder, now: int) -> list[Hold]:
         """The order's holds, each of which is looked at again before the node next sleeps."""

@@ -42,7 +42,7 @@ def note_removed(order: LinkOrder, clock: RemoteClock, now: int) -> None:
     if order.expires is None:
         note(order, clock, now)
     if order.expires is None:
-        order.expires, order.uncertainty_ns = now, _latest(order.record.ticket.terms, now) - now
+        order.expires, order.uncertainty_ns = now, _latest(order.terms, now) - now
 
 
 def note_reopened(order: LinkOrder) -> None:
@@ -54,7 +54,7 @@ def restate(order: LinkOrder, deadline: int, client_clock: ClientClock, now: int
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.uncertainty_ns:
         return False
-    order.expires = gives_up(order.record.ticket.terms, deadline, client_clock, now)
+    order.expires = gives_up(order.terms, deadline, client_clock, now)
     order.uncertainty_ns = 0
     return True
 
@@ -80,7 +80,7 @@ def is_outdated(order: LinkOrder, clock: RemoteClock) -> bool:
 
 def remaining_ns(order: LinkOrder, now: int) -> int:
     """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
-    drift_ns = _drift_ns(order.record.ticket.terms)
+    drift_ns = _drift_ns(order.terms)
     return 0 if order.expires is None else max(0, order.expires - now - drift_ns)
 
 
@@ -88,7 +88,7 @@ def age_us(order: LinkOrder, now: int) -> int:
     """About how long ago the order was submitted, up to its deadline, or 0 if that is not known."""
     if order.expires is None or order.uncertainty_ns:
         return 0
-    terms = order.record.ticket.terms
+    terms = order.terms
     left_ns = max(order.expires + terms.verdict_margin_ns - now, 0)
     return max(terms.deadline_ns - left_ns, 0) // US
 
@@ -97,13 +97,13 @@ def passed_at(order: LinkOrder) -> int:
     """When the deadline has surely passed."""
     if order.expires is None:
         return NEVER
-    terms = order.record.ticket.terms
+    terms = order.terms
     return order.expires + order.uncertainty_ns + terms.verdict_margin_ns + _drift_ns(terms)
 
 
 def passed_by(order: LinkOrder, submitted_by: int) -> int:
     """The same, even at an end that has yet to read the link's clock."""
-    terms = order.record.ticket.terms
+    terms = order.terms
     return _latest(terms, submitted_by) if order.expires is None else passed_at(order)
 
 

@@ -435,7 +435,7 @@ class Replica:
             self._syncing_verdicts[fact.name] = self._syncing_verdicts.get(fact.name, 0) + 1
         elif type(fact) is Acked:
             order = self.book.open.get(fact.name)
-            is_running = order and order.record.ticket.terms.is_resumable and not order.record.ended
+            is_running = order and order.terms.is_resumable and not order.record.ended
             if is_running and fact.settled is None:
                 return False  # The fact that ends the order will make its losses safe too.
         elif not isinstance(fact, Noted | TicketFact):

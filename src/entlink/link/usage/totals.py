@@ -50,7 +50,7 @@ class RunningTotals:
         count = hold.end - hold.position - len(hold.halves) - hold.timed
         hold.timed += count
         if hold.sent_to and not hold.waived_here:
-            held_ns = count * min(now - hold.since, ticket.terms.hold_ns)
+            held_ns = count * min(now - hold.since, hold.order.hold_ns)
         elif hold.is_spare and not hold.position < hold.ceiling < NEVER:
             return  # The order may lack them, and have other pairs at their positions.
         else:

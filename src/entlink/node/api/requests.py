@@ -254,7 +254,7 @@ class Requests:
         else:
             link = link_for(self._links, connection, request)
         if (order := self._find(link, connection, request, now, arrived or now)) and link:
-            if order.record.ticket.terms.round is not None and not request.lost:
+            if order.terms.round is not None and not request.lost:
                 link.choices.taken(order, connection, request, now)
             link.progress.acknowledge(order, connection, request, now)
             if not order.stored:
@@ -317,7 +317,7 @@ class Requests:
         has_clock = connection.greeted_at < NEVER  # A request from the log has none.
         if request.deadline is not None and order.side == REQUESTER and holds and has_clock:
             is_guess = order.expires is None or order.uncertainty_ns
-            asked = order.name, link.end, connection, request, order.record.ticket.terms
+            asked = order.name, link.end, connection, request, order.terms
             if is_guess and self._parking.await_pong(*asked, arrived, now):
                 return
             link.restate(order, request.deadline, connection.clock, now)

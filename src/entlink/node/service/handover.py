@@ -24,7 +24,7 @@ def stored_pairs(
     grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
     born = clock.births(halves, end.clock.local_before(halves[0]), now)
-    steady, terms = 1 - clock.drift, hold.order.record.ticket.terms
+    steady, terms = 1 - clock.drift, hold.order.terms
     decay_ms = calibration.decay_ms * steady
     least, fidelities = terms.min_at_delivery(decay_ms), None
     if settings := hold.herald.settings:
@@ -70,7 +70,7 @@ def overdraws(end: End, leg: Hold) -> bool:
 
 def period(end: End, order: LinkOrder, now: int) -> Period | None:
     """A standing order's present period, or its first. It is None if this end cannot tell yet."""
-    record, terms = order.record, order.record.ticket.terms
+    record, terms = order.record, order.terms
     if not end.clock.known or record.clock != end.clock.name:
         return None
     number = max((end.clock.at_least(now) - record.starts) // terms.period_ns, 0)
@@ -86,7 +86,7 @@ def measured_pairs(
     has_expired = commit.end <= order.record.notes.voided_through[order.side]
     if not has_expired and (outcomes := order.outcomes.get(commit.stamp)):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        fidelity = commit.fidelity or order.record.ticket.terms.min_fidelity
+        fidelity = commit.fidelity or order.terms.min_fidelity
         return MeasuredPairs(
             *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
         )

@@ -106,7 +106,7 @@ class Progress:
 
     def _pace(self, order: LinkOrder, cursor: AckCursor) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
-        record, terms, through = order.record, order.record.ticket.terms, cursor.through
+        record, terms, through = order.record, order.terms, cursor.through
         if terms.periods:  # The lead waits for it to grant more, or to seal the order.
             is_awaited = through >= record.granted or cursor.period >= terms.periods
             return Pace.URGENT if is_awaited and not self._end.leads else Pace.LATER

@@ -197,7 +197,7 @@ class Readers(metaclass=Slotted):
             elif in_time:
                 hold.taken_at = max(at, hold.since)
                 self._lags.taken(order.app, at - hold.since, at, in_time=True)
-            elif order.record.ticket.terms.round is None:
+            elif order.terms.round is None:
                 self._lags.taken(order.app, at - hold.since, at, in_time=False)
 
     def report(self, order: LinkOrder, now: int) -> None:

@@ -49,7 +49,7 @@ class Receiving:
 
     def admitted(self, order: LinkOrder, now: int) -> None:
         """Accept a new order for its receiver, or have it failed."""
-        receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms, now)
+        receiver = self._clients.receiver(order.app, order.name, order.terms, now)
         if self._end.host.draining:  # The lead did not know yet.
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
@@ -137,7 +137,7 @@ class Receiving:
         self, order: LinkOrder, newcomer: ClientConnection | None, now: int
     ) -> ClientConnection | None:
         """The seat's own client, or once the seat is on offer, the newest that has room."""
-        terms, seat = order.record.ticket.terms, order.seat
+        terms, seat = order.terms, order.seat
         own = self._clients.find(order.app, seat.client)
         if own and _wants(own, order) and takes_periods(own, terms):
             return own
@@ -162,9 +162,7 @@ class Receiving:
         if not (accepting := self._clients.accepting(order.app, order.name)):
             self._unwanted.add(order)
         willing = (each for each in reversed(accepting) if each.client not in order.declined_by)
-        return next(
-            (each for each in willing if has_room_for(each, order.record.ticket.terms)), None
-        )
+        return next((each for each in willing if has_room_for(each, order.terms)), None)
 
     def _look_again(self, order: LinkOrder, at: int) -> None:
         self._put_off[order] = None

@@ -183,7 +183,7 @@ class Verdicts:
         now: int,
     ) -> int:
         """Count an order's first verdict. Returns its wait in microseconds, or 0 if unknown."""
-        record, terms, wait_ns = order.record, order.record.ticket.terms, None
+        record, terms, wait_ns = order.record, order.terms, None
         is_prompt = not (terms.is_resumable or said.client)  # A repeat comes later.
         if is_prompt and record.submitted is not None and record.submitted >= holder.greeted_at:
             wait_ns = min(max(said.now - record.submitted, 0), terms.deadline_ns)
