@@ -63,7 +63,8 @@ def run_link(seed, start_at):
         for number in range(orders):
             node, peer = "ab" if number % 2 else "ba"
             pairs, together = ((8, True), (1, False), (4, False))[number % 3]
-            cluster.app(node).order(peer, Terms("keep", pairs, 0.9, 200, together, hold_ms=5))
+            terms = Terms("keep", pairs, 0.9, 200, together, hold_ms=5)
+            cluster.app(node).order(peer, terms, is_made_up=True)
             cluster.run(0.5)
         return spent_ns - before
 

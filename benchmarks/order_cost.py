@@ -27,9 +27,11 @@ KINDS = {
     "set": Terms("keep", 8, 0.9, 200, together=True, hold_ms=5),
     "one by one": Terms("keep", 8, 0.9, 200, hold_ms=5),
     "single": Terms("keep", 1, 0.9, 1000, hold_ms=5),
+    "own ID": Terms("keep", 8, 0.9, 200, together=True, hold_ms=5),
     "measured": Terms("measure", 100, 0.9, 10_000),
     "refused": Terms("keep", 20, 0.9, 200, together=True, hold_ms=5),
 }
+ON_TICKETS = "set", "one by one", "single"
 ORDERS, GAP_S = 40, 2.0
 SAMPLES, PERIOD_S = 20, 30
 LOOP = Terms.standing(8, 0.9, 100, 200, use_within_ms=10)
@@ -37,7 +39,7 @@ LOOP_LINK = replace(LINK, decay_ms=775.4)  # 90 ms above 0.9
 
 
 @cache
-def measure(terms):
+def measure(terms, is_made_up=False):
     with patch.object(sampler, "PAIRS_A_PERIOD", 1e15):
         cluster = Cluster([LINK])
 
@@ -45,7 +47,7 @@ def measure(terms):
         for number in range(orders):
             node, peer = "ab" if number % 2 else "ba"
             if terms:
-                cluster.app(node).order(peer, terms)
+                cluster.app(node).order(peer, terms, is_made_up=is_made_up)
             cluster.run(GAP_S)
 
     place(10)
@@ -64,8 +66,8 @@ def counts(cost):
     }
 
 
-def each_order(terms):
-    idle, busy = counts(measure(None)), counts(measure(terms))
+def each_order(kind):
+    idle, busy = counts(measure(None)), counts(measure(KINDS[kind], kind in ON_TICKETS))
     return {name: (count - idle[name]) / ORDERS for name, count in busy.items()}
 
 
@@ -104,8 +106,8 @@ def main():
     for name in () if sys.argv[1:] else ("standing set", "single set"):
         print(f"{name:12}", *(f"{n:14.1f}" for n in each_set(name == "standing set").values()))
     for kind in sys.argv[1:] or KINDS:
-        print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(KINDS[kind]).values()))
-        functions = measure(KINDS[kind]).by_function - idle.by_function
+        print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(kind).values()))
+        functions = measure(KINDS[kind], kind in ON_TICKETS).by_function - idle.by_function
         for code, count in functions.most_common(120 if sys.argv[1:] else 0):
             print(f"{count / ORDERS:8.0f} {Path(code.co_filename).stem}: {code.co_qualname}")
 

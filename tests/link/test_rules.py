@@ -7,7 +7,8 @@ from random import Random
 import pytest
 
 from entlink.link.history import rules
-from entlink.wire.records import Accepted, Acked, Decided
+from entlink.model.orders import Terms
+from entlink.wire.records import Accepted, AckCursor, Acked, Decided, Grant, Record, Seat, Ticket
 from tests.support.books import copy, order_history
 
 CASES = 200
@@ -90,3 +91,18 @@ def test_a_pair_lost_at_both_ends_is_made_up_once(histories):
         runs = [run for cursor in record.cursors for run in cursor.lost]
         void = {at for run in runs for at in range(run.position, min(run.end, record.committed))}
         assert rules.missing(record) == record.ticket.terms.pairs - record.committed + len(void)
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_a_flat_order_s_acknowledgements_change_its_record_as_any_others_would(seed):
+    rng = Random(seed)
+    pairs = rng.randint(1, 6)
+    ticket = Ticket("a/app/1", "app", Terms("keep", pairs, 0.9, 100), (), 1.0)
+    grant = Grant(7, 0, 1, 2, 3, bytes(pairs))
+    flat, general = (Record(ticket, 0.9, 7, 7, 0, Seat(), grant=grant) for _ in range(2))
+    while sides := [side for side, each in enumerate(flat.cursors) if each.through < pairs]:
+        side = rng.choice(sides)
+        cursor = AckCursor(rng.randint(flat.cursors[side].through + 1, pairs))
+        rules.apply_flat(flat, acked := Acked(ticket.name, side, cursor))
+        rules.apply(general, acked)
+        assert flat == general

@@ -1,18 +1,19 @@
 """What each kind of order may cost. benchmarks/order_cost.py shows where it goes.
 
-An order is synced twice at each end: when it is admitted, and before anyone is told its outcome.
+Each end syncs an order before anyone is told its outcome. Without a ticket, it also does so first.
 """
 
 import sys
 
 import pytest
 
-from benchmarks.order_cost import KINDS, each_order, each_set
+from benchmarks.order_cost import each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (37_210, 4_200, 24.5, 28, 4.1),
-    "one by one": (40_880, 5_200, 28, 32.5, 4.1),
-    "single": (36_200, 2_800, 23, 26.5, 4.1),
+    "set": (31_500, 4_200, 22, 27.5, 2.1),
+    "one by one": (34_500, 5_200, 25, 31.5, 2.1),
+    "single": (30_100, 2_800, 20.5, 26, 2.1),
+    "own ID": (33_900, 4_200, 24.5, 28, 4.1),
     "measured": (61_400, 13_000, 48, 50, 8.5),
     "refused": (4_740, 100, 2, 2, 0),
 }
@@ -22,7 +23,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
 @pytest.mark.parametrize("kind", BUDGETS)
 def test_an_order_keeps_to_its_budget(kind):
     service, simulator, wake_ups, datagrams, syncs = BUDGETS[kind]
-    cost = each_order(KINDS[kind])
+    cost = each_order(kind)
     assert cost["node turns"] + cost["station turns"] <= wake_ups
     assert cost["datagrams"] <= datagrams
     assert cost["syncs"] <= syncs

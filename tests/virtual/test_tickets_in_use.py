@@ -1,15 +1,18 @@
 """An order on a ticket starts from two memories, and only its outcome waits for the disks."""
 
+from collections import Counter
+
 import pytest
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.timing import Span, Timing
+from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.link.history.log import SharedLog
 from entlink.link.history.replica import Replica
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
 from entlink.wire import client_messages as wire
-from entlink.wire.records import Epoch
+from entlink.wire.records import Epoch, OrderArchived, OrderOpened
 from tests.support.defects import wrap
 from tests.support.virtual import audited, link, recorded, run_to_end
 
@@ -140,4 +143,38 @@ def test_an_epoch_opens_at_once_but_only_after_both_disks_have_the_orders(node, 
     cluster.run(0.1)
     assert were_safe and all(were_safe)
     assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@EITHER_END
+def test_each_end_logs_an_order_once_before_it_is_archived(node, monkeypatch):
+    def append(usual, log, link, entry, urgent):
+        if getattr(entry, "name", ""):
+            logged.append((type(entry), bool(entry.record.verdict)))
+        usual(log, link, entry, urgent)
+
+    cluster, logged = with_a_book(node), []
+    cluster.run(10)
+    wrap(monkeypatch, SharedLog, "append", append)
+    wait_ms(cluster, node)
+    cluster.run(10)
+    assert Counter(logged) == {(OrderOpened, True): 2, (OrderArchived, True): 2}
+
+
+@EITHER_END
+@pytest.mark.parametrize("cut_ms", range(20, 52, 4))
+def test_an_order_outlasts_a_cut_of_half_its_time(node, cut_ms):
+    cluster = with_a_book(node)
+    cluster.inject("cut", "a:b", for_s=cut_ms / 1000)
+    assert wait_ms(cluster, node) < 1.3 * cut_ms + 12
+
+
+def test_a_tight_order_takes_the_pairs_that_are_ready():
+    """Its margin is so wide that old halves could be in its way."""
+    cluster = Cluster([link(success_prob=5e-4, decay_ms=1000)], seed=1, timing=USUAL)
+    tight, waits = Terms("keep", 8, 0.9, 50, together=True, hold_ms=3), []
+    for _ in range(30):
+        cluster.run(0.3)
+        waits.append(wait_ms(cluster, "a", tight))
+    assert sorted(waits)[15] < 6  # New pairs would take 10 ms to gather.
     audited(cluster)

@@ -17,7 +17,7 @@ from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER
 
-_LONGEST_WAIT_NS = SECOND
+_LONGEST_WAIT_NS, _SHORT_CUT_NS = SECOND, 80 * MS
 _WORK_NS = 4 * MS
 """A needless probe wakes both ends, so the lead gets this long for an answer."""
 _SYNC = ""
@@ -88,7 +88,10 @@ class Watch(metaclass=Slotted):
         if not (isinstance(owed, str) or owed.stored):
             self._replica.hasten()
         self._peer.probe()
-        self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
+        pause_ns = min(now - since, _LONGEST_WAIT_NS)
+        if owed and isinstance(owed, str) and 4 * _WORK_NS < pause_ns < _SHORT_CUT_NS:
+            pause_ns //= 4  # A new order may just outlast the cut.
+        self._alarms[self._probe_peer, owed] = now + pause_ns
 
     def _read_clock(self, grants: Grants, now: int) -> None:
         """In a long wait, drift would eat up the margin of the hand-over."""
