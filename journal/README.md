@@ -10,6 +10,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Holes in the hand-over on the herald](grant-holes.md)
 - [A set timer in the devices](set-timer.md)
 - [Ticket books: the rules](tickets.md), and [their model](tickets_model.py)
+- [Orders on tickets, and the flat path](flat-path.md)
 - [Who decides an order's outcome](outcomes.md)
 - [Two old disks, and a failure that only some had heard](old-disks.md)
 - [Deadlines that no clock remembers, and holders that only seem lost](lost-time.md)

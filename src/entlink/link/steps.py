@@ -93,9 +93,7 @@ class Steps:
                 if order.heralded < record.committed:  # The herald that the peer has is late here.
                     end.hardware.station.probe()
                     end.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
-            if (
-                order.has_missed_pairs or record.ticket.terms.use_within_ms
-            ):  # which counts from this
+            if order.has_missed_pairs or order.terms.use_within_ms:  # which counts from this
                 end.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
             end.changed(order, now)
 
@@ -133,9 +131,10 @@ class Steps:
                 else:
                     end.tickets.is_safe(fact, end.applications.books_closed)
             elif order := end.book.open.get(fact.name):
-                if not order.is_flat:
+                is_verdict = type(fact) is Decided and fact.verdict is order.record.verdict
+                if not (order.is_flat and (stamp or is_verdict)):
                     end.changed(order, now)
-                elif not stamp:
+                elif is_verdict:
                     end.applications.fulfilled(order, now)
                 elif not order.is_shared:
                     end.applications.shared(order, now)

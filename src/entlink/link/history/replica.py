@@ -282,17 +282,13 @@ class Replica:
         if pace is not None:
             self._channel.send(fact, pace)
         facts.count += 1
+        is_urgent = type(fact) is Decided and self._watch(fact, facts)
         if type(fact) is Acked:
             rules.apply_flat(order.record, fact)
         else:
             rules.apply(order.record, fact)
-            if type(fact) is Decided:
-                self.unsafe_verdicts[order.name], self._syncing_verdicts[order.name] = None, 1
-                facts.unsafe.append((facts.count, 0, fact))
-                facts.awaited, self.awaits_peer = facts.count, True
-                self._write_later(order, True)
-        if order not in self._unwritten:
-            self._write_later(order, False)
+        if is_urgent or order not in self._unwritten:
+            self._write_later(order, is_urgent)
 
     def note(self, order: LinkOrder, notes: Notes) -> None:
         self.publish(Noted(order.name, notes), Pace.URGENT)
