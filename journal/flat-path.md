@@ -18,7 +18,8 @@ These are the waits of `town`'s `prompt` orders, in ms, from the tenth second on
 In the virtual run a hop took about 0.5 ms and a trip 1.1 ms, which gives 6.4 and 7.5 ms. The medians were 6.7 and 8.0 ms. Only a station that binds on one arm could be quicker, and the model rules that out.
 
 We expected tickets alone to reach the roofline, and they stopped 3 ms short. The herald's `queued_ns` showed why. A tight order with a wide margin had the station empty the memory first, in case old halves were in its way.
-That was true of 98% of `prompt`'s orders, and nearly all had their set ready. The station now empties the memory only if it lacks the order's pairs, which can only be sooner than the plan assumes.
+That was true of 98% of `prompt`'s orders, and nearly all had their set ready. The station now empties the memory only if it lacks the set, which can only be sooner than the plan assumes.
+Lone pairs are left as they were. Their plan times them from an empty memory, and would call hopeless some orders that a full one serves.
 
 | Choice | Why |
 |---|---|

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
-from entlink.link.history import rules
+from entlink.link.order import LinkOrder
 from entlink.wire import client_messages as wire
 from entlink.wire.records import Notes
 from tests.support.disks import ENDS
@@ -153,7 +153,7 @@ def test_a_start_tells_a_written_verdict_only_once_safe(cluster, requester, rece
 
 
 def test_only_a_fulfilment_is_told_as_one(cluster, monkeypatch):
-    monkeypatch.setattr(rules, "is_usual", lambda *_: True)
+    monkeypatch.setattr(LinkOrder, "inflate", lambda _: None)
     order = cluster.app("a").order("b", replace(ONE_PAIR, pairs=8))
     cluster.run_until(lambda: order.chance)
     end = cluster.nodes["b"].node.links.use("a:b").end

@@ -14,7 +14,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
     "one by one": (34_500, 5_200, 25, 31.5, 2.1),
     "single": (30_100, 2_800, 20.5, 26, 2.1),
     "own ID": (33_900, 4_200, 24.5, 28, 4.1),
-    "measured": (61_400, 13_000, 48, 50, 8.5),
+    "measured": (60_000, 9_500, 40, 38, 6.6),
     "refused": (4_740, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""

@@ -78,7 +78,7 @@ class Recipe(Struct, frozen=True, array_like=True, omit_defaults=True):
     empties: bool = False
     """Whether the station drops every half so far, when the grant's turn comes.
 
-    It does not if it can fill the grant from them, unless the order has asked for fresh pairs.
+    It does not if they include the whole of a set that need not be fresh.
     """
 
     @property

@@ -74,9 +74,8 @@ class NodeLinks(metaclass=Slotted):
         return link
 
     def of_order(self, name: str) -> ServedLink | None:
-        if (link := self._host.link_of_order.get(name)) is None:
-            link = link_of_filed(self._host.log.ledger, name)
-        return self.use(link)
+        link = self._host.link_of_order.get(name) or link_of_filed(self._host.log.ledger, name)
+        return self.use(link) if link else None
 
     def asked_on(self, name: str) -> ServedLink | None:
         """The link whose lead has yet to answer for an order of this name."""

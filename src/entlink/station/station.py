@@ -376,7 +376,7 @@ class Station:
             usable = optics.usable(trigger, now)
             if recipe.empties and not first.has_emptied:
                 first.has_emptied = True
-                if first.arm.is_fresh or len(usable) < wanted:
+                if not first.arm.takes_ready or len(usable) < wanted:
                     self._drop(now)
                     continue
             if usable and (

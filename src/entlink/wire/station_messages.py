@@ -22,8 +22,8 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
     hold_ns: int = NEVER
     owners: int = 0
     """A checksum of the names of its order's two applications."""
-    is_fresh: bool = False
-    """Whether its order has asked for pairs that are made after its turn comes."""
+    takes_ready: bool = False
+    """It is for a set that need not be fresh. A memory that has that set is not emptied."""
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):

@@ -139,7 +139,8 @@ class Grants(metaclass=Slotted):
             self._hardware.device.acknowledge()  # That datagram carries the rule.
         order, record = queued.order, queued.order.record
         owners = crc32(f"{order.flow}>{record.ticket.receiver}".encode())
-        about = self._fidelity_loss, record.opened, order.hold_ns, owners, order.terms.fresh
+        takes_ready = (order.terms.together or order.terms.pairs == 1) and not order.terms.fresh
+        about = self._fidelity_loss, record.opened, order.hold_ns, owners, takes_ready
         arm = Arm(queued.grant, queued.slot, *about)
         self._hardware.station.send(arm, self._hardware.arm_pace)
         return queued.slot

@@ -61,7 +61,8 @@ def restate(order: LinkOrder, deadline: int, client_clock: ClientClock, now: int
 
 def gives_up(terms: Terms, deadline: int, client_clock: ClientClock, now: int) -> int:
     """When a client with this deadline will have declared failure, on this node's clock."""
-    return min(client_clock.expected_at(deadline - terms.verdict_margin_ns), _latest(terms, now))
+    at = client_clock.expected_at(deadline - terms.verdict_margin_ns)
+    return at if at - now <= terms.deadline_ns else min(at, _latest(terms, now))
 
 
 def corrections(orders: Iterable[LinkOrder], clock: RemoteClock) -> dict[str, int]:

@@ -5,7 +5,7 @@ from functools import partial
 
 from entlink.link import knowledge
 from entlink.link.order import LinkOrder
-from entlink.model.names import order_name, origin_of
+from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
 from entlink.model.time import NEVER
@@ -205,10 +205,10 @@ class Requests:
         arrived: int | None = None,
     ) -> None:
         terms = request.terms
-        objection = terms.objection or _objection_to(request.bases)
-        if not _is_valid(connection, objection, None):
+        if objection := terms.objection or _objection_to(request.bases):
+            connection.reject(client.Error("invalid", objection))
             return
-        name = order_name(self._clients.config.name, connection.app, request.id)
+        name = f"{connection.flow}/{request.id}"
         link = self._links.to(request.peer)
         if link and connection.owes_pong:
             self._clients.lags.ordered(connection, request.now, now)
@@ -481,16 +481,11 @@ def _objection_to(bases: tuple[Basis, ...]) -> str | None:
     return None if is_fine else "each basis needs a positive, finite weight"
 
 
-def _is_valid(connection: ClientConnection, objection: str | None, ref: int | None) -> bool:
-    """The client is told of an objection. With no `ref` to answer, the connection closes."""
-    if objection is None:
-        return True
-    error = client.Error("invalid", objection, ref)
-    if ref is None:
-        connection.reject(error)
-    else:
-        connection.send(error)
-    return False
+def _is_valid(connection: ClientConnection, objection: str | None, ref: int) -> bool:
+    """The client is told of an objection."""
+    if objection:
+        connection.send(client.Error("invalid", objection, ref))
+    return not objection
 
 
 def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPairs) -> bool:
