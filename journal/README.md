@@ -105,6 +105,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Placing nodes on hosts](placement.md)
 - [Moving a node without serving a link twice](moves.md)
 - [Taking over from a lost host](take-over.md)
+- [Serving again quickly](quick-recovery.md)
 - [Serving before the archive is copied](late-archive.md)
 - [Usage](usage.md)
 - [Draining one link](link-drains.md)

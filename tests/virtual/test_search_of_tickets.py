@@ -14,6 +14,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.links import NodeLinks
 from entlink.wire import client_messages as wire
 from tests.support.broken_books import DEFECTS
+from tests.support.defects import wrap
 from tests.support.virtual import ONE_PAIR, link
 from tests.virtual import test_ticket_books as books
 from tests.virtual import test_tickets_in_doubt as in_doubt
@@ -51,6 +52,7 @@ def test_it_finds_orders_that_are_acknowledged_from_memory_with_no_book(monkeypa
     usual, watch = Replica.next_safe, Replica._watch
     monkeypatch.setattr(Replica, "next_safe", next_safe)
     monkeypatch.setattr(Replica, "_watch", append_lazily)
+    wrap(monkeypatch, Replica, "_write_later", lambda write, me, order, _: write(me, order, False))
     assert "not_restored" in kinds_found()
 
 
