@@ -10,7 +10,7 @@ from entlink.model.time import MS, SECOND
 
 def test_a_memory_that_is_warmed_for_another_life_drops_the_last_set_timer():
     hardware, order = Mock(calibration=Mock(emitters=8, emitter_rate=20)), Mock(standing=False)
-    order.record.ticket.terms = Terms("keep", 3, 0.25, 5000, together=True, hold_ms=1)
+    order.terms = Terms("keep", 3, 0.25, 5000, together=True, hold_ms=1)
     recipe = Recipe(17 * SECOND, 200 * MS, 4 * MS, 3, 17 * SECOND, fresh_ns=0, keeps_warm=False)
     grants = Grants(hardware, Mock())
     grants.begin(Mock(), [])
