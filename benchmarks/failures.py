@@ -171,10 +171,14 @@ class Stage:
     def _create(self, hosting):
         apps = {node: [PROBE, IDLE, *LOADS] for ends in self.links for node in ends}
         folder, enter = self.folder / "first", self._stack.enter_context
+        options = {"tls": self.args.tls}
         if hosting:
             plan = TakeoverPlan(Takeover((enter(LocalEtcd(self.folder / "etcd")).url,), rest_s=2))
-            options = {"hosts": hosting.addresses, "takeover": plan._replace(spares=hosting.spares)}
-        self.layout = create_network(folder, self.links, apps, **options if hosting else {})
+            options |= {
+                "hosts": hosting.addresses,
+                "takeover": plan._replace(spares=hosting.spares),
+            }
+        self.layout = create_network(folder, self.links, apps, **options)
         self.network = load_network(self.layout)
         self._stack.callback(recall.forget, self.network)
         self.site = enter((LocalHosts(self.layout, None)) if hosting else Supervisor(self.layout))
@@ -407,6 +411,7 @@ def main():
     defaults |= {"hub-links": 8, "archive": 1_000_000, "clients": 10_000, "restart-s": 120}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
+    parser.add_argument("--tls", action="store_true")
     args = parser.parse_args()
     for event in args.events:
         with ExitStack() as stack:
