@@ -159,7 +159,7 @@ class Stage:
         town = build("town", seed=args.seed, seconds=1, scale=args.scale)
         self.links = {(link.a, link.b): link.calibration for link in town.links}
         faults = [replace(each, for_s=1e6) for each in town.faults]
-        self._per_s = ORDERS_PER_LINK_S * len(self.links)
+        self._per_s = args.load * ORDERS_PER_LINK_S * len(self.links)
         if event in ("hub", "crowd"):  # The hub leads half of its links.
             peers = [f"{'az'[n % 2]}{n}" for n in range(args.hub_links if event == "hub" else 2)]
             self.links = dict.fromkeys(((HUB, peer) for peer in peers), town.links[0].calibration)
@@ -171,7 +171,7 @@ class Stage:
     def _create(self, hosting):
         apps = {node: [PROBE, IDLE, *LOADS] for ends in self.links for node in ends}
         folder, enter = self.folder / "first", self._stack.enter_context
-        options = {"tls": self.args.tls}
+        options = {"tls": self.args.tls, "links_per_station": self.args.links_per_station or None}
         if hosting:
             plan = TakeoverPlan(Takeover((enter(LocalEtcd(self.folder / "etcd")).url,), rest_s=2))
             options |= {
@@ -409,6 +409,7 @@ def main():
     parser.add_argument("events", nargs="*", metavar="EVENT", default=list(EVENTS))
     defaults = {"scale": 1.0, "trials": 5, "seed": 1, "probed-links": 24}
     defaults |= {"hub-links": 8, "archive": 1_000_000, "clients": 10_000, "restart-s": 120}
+    defaults |= {"load": 1.0, "links-per-station": 0}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--tls", action="store_true")

@@ -61,7 +61,9 @@ Each link has two ends, so that costs 0.2% of two minutes' orders. Eighteen node
 The kernel hands a loop its events in turn, so one order waited behind every hang-up of a crowd, although each application's reads were rationed.
 An application's connections beyond the 64th now have a nested loop, which is one event in the node's own. Small applications pay no further system call.
 With 5,000 clients on three cores, another application had all of its orders fulfilled as they came and as they hung up, and 95% as they returned after a restart. The rest was refused for `cpu`, as greetings count towards the cost of orders.
-Ten thousand were back after 3.4 s.
+Ten thousand were back after 3.4 s on eight cores.
+
+With TLS the aim is missed. A handshake costs OpenSSL 3.0 2.8 ms at the node and 3.4 ms at the client, so 5,000 clients needed 34 s on three busy cores, and 76% of the other orders were fulfilled as they hung up.
 
 ## Wrong guesses
 
