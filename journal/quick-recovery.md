@@ -51,6 +51,11 @@ All steps after the first are bound by CPU. Hosts that share eight busy cores to
 No step stands out, and the first half is code that runs once, on pages that the fork must copy. The largest single item was elsewhere: a client redialled at once, and then only after 100 ms.
 It now waits for 15 ms, or a fifth of the node's absence. A spare process that is forked beforehand could save the first 16 ms. It would need its name and marks by message, and was not built.
 
+## After a station's process is killed
+
+With nine links, they served again after 0.12 s. With 150, the new process used 430 ms of CPU before the last epoch: 65 ms to open the links, and the rest for 600 handshakes and the injected faults.
+On three cores that it shared with 50 nodes, that took 1.2 to 1.8 s. So the aim of 0.3 s needs at most about 90 links in a process. The default stayed, as fewer would cost a metro memory and wake-ups all the time.
+
 ## Restarting every node
 
 A node refused orders for 0.24 s in each restart, of which 0.18 s was its drain. That was spent in pauses of 50 ms between looks at a node whose orders take 20 ms. The pauses now begin at 4 ms, and a node is away for 0.13 s.
