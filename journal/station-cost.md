@@ -80,14 +80,16 @@ A wake-up that does nothing costs 40 to 60 µs. So eight of them, the sends, the
 
 | Change | Its own effect |
 |---|---|
-| A quick link looks at a usual sample only when it ends. | The looks were 1.5 turns for each order of `swarm`, and a fifth of its station. They are now 0.4 turns. |
-| Outcomes are not acknowledged, and a local device gets its sample and table once. | Bare acknowledgements on the devices' channels were 1.2 turns an order there, and are now rare. |
+| A quick link looks at a usual sample only when it ends. | With four links a process, samples took 1.5 turns for each order of `swarm`. With 30 links a process they share ticks, and undoing this costs only 1%. |
+| Outcomes are not acknowledged, and a local device gets its sample and table once. | Bare acknowledgements on the devices' channels were 1.2 turns an order there, and are now rare. Undoing it for outcomes and samples gave 0.99, so it gains no CPU that we can measure. |
 | All links read their rates on one tick, and give way to input one by one. Phases are gone. | 1.0 turns an order became 0.8, and 200 µs became 110, but with one process in place of eight. |
-| The follower's arm is acknowledged, and not the lead's, so a herald from a warm memory is the answer. | One datagram fewer for such an order. It was too small to time. |
+| The follower's arm is acknowledged, and not the lead's, so a herald from a warm memory is the answer. | One datagram fewer for such an order. Undoing it gave 0.99. |
 | Nature is saved with one `pwrite`. | Five of a set's 35 system calls. It was too small to time. |
 | All five, side by side with a control | 0.95 on `tidewater`, and 0.92 on `swarm`, in one run each |
 | The loop that reads and dates datagrams is in C. | 0.93 and 0.89 with the others, in the same runs. The hand-over's median stayed at 0.61 and 0.8 ms. |
 | [Measured orders](brief-streams.md) need one table, not two. | 0.8 of the station's cost for such an order |
+
+With tickets and the cipher in C too, a station took 0.85 of its former CPU on `swarm`, in one run side by side. The figures for undoing a change are from that run, and are good to about 2%.
 
 Looking at *every* link's sample only at its end made a link of 40 pairs a second notice noise after 60 to 100 s, not 40. So only looks that would be under 300 ms apart are skipped.
 
