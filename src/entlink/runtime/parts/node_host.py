@@ -26,6 +26,7 @@ from entlink.runtime.parts import disk_swap, move_notes
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
+from entlink.runtime.parts.part import CoreHost
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
@@ -37,7 +38,9 @@ _MAX_NAMED = 10
 _TESTED_WITHIN_NS = 30 * SECOND
 
 
-class NodeHost:
+class NodeHost(CoreHost):
+    udp: UdpPort
+
     def __init__(
         self,
         loop: Loop,
@@ -119,9 +122,6 @@ class NodeHost:
             notes.append(f"its number of workers becomes {wanted} at `entlink restart {name}`")
         return DeskAnswer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
 
-    def new_trouble(self) -> str | None:
-        return None
-
     def rest(self, _at_most_s: float) -> None:
         while self._syncer.is_busy:
             self._syncer.finish()
@@ -151,9 +151,6 @@ class NodeHost:
         self._ledger.close()
         with suppress(OSError):
             files.write(self._clean_stop, b"", files.PRIVATE)
-
-    def abandon(self) -> None:
-        """Its disk is left as a kill would leave it."""
 
     def _send(self, out: Output, now: int) -> None:
         """Pairs get an output of their own. In any other, an arm or a release is more pressing."""

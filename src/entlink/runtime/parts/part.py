@@ -10,7 +10,6 @@ import socket
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import Protocol
 
 import msgspec
 
@@ -48,22 +47,25 @@ _ASKED = 0
 log = logging.getLogger(__name__)
 
 
-class CoreHost(Protocol):
-    """Connects a protocol core to a `Loop`."""
+class CoreHost:
+    """Connects a protocol core to a `Loop`. A host leaves out the calls that it has no use for."""
 
-    @property
-    def udp(self) -> UdpPort | None: ...
+    __slots__ = ()
+    udp: UdpPort | None
 
     def turn(self) -> int:
         """Act on the inputs so far, and say when to be called again at the latest."""
+        raise NotImplementedError
 
     def reload(self) -> None:
         """Read the files again. `NetworkError` says what keeps its old configuration."""
 
-    def report(self) -> DeskAnswer: ...
+    def report(self) -> DeskAnswer:
+        return DeskAnswer()
 
     def new_trouble(self) -> str | None:
         """What has failed since the last call, and will be tried again."""
+        return None
 
     def rest(self, at_most_s: float, /) -> None:
         """Finish any writing. No more begins before the next turn, if that comes in time."""
@@ -71,9 +73,11 @@ class CoreHost(Protocol):
     def follow(self, timeline: Timeline) -> None:
         """Take on the injected faults that are the host's own to apply."""
 
-    def unready_links(self) -> list[str]: ...
+    def unready_links(self) -> list[str]:
+        return []
 
-    def stop(self) -> None: ...
+    def stop(self) -> None:
+        raise NotImplementedError
 
     def abandon(self) -> None:
         """After an exception: let go of what would outlive the process."""

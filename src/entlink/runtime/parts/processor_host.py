@@ -16,16 +16,17 @@ from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.drivers.loading import Driver
 from entlink.runtime.drivers.processors import Processors
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.faults import Timeline
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
-from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.name_book import NameBook
+from entlink.runtime.parts.part import CoreHost
 from entlink.simulator.processor.register import Register
 
 
-class ProcessorHost:
+class ProcessorHost(CoreHost):
+    udp: UdpPort
+
     def __init__(self, loop: Loop, layout: Layout, name: str, seed: int | None) -> None:
         self._layout = layout
         self._name = name
@@ -46,21 +47,6 @@ class ProcessorHost:
         self._take_on()
         if replace(entry, standby=self._entry.standby) != self._entry:
             raise NetworkError(f"its own entry is new, which needs `entlink restart {self._name}`")
-
-    def report(self) -> DeskAnswer:
-        return DeskAnswer()
-
-    def new_trouble(self) -> str | None:
-        return None
-
-    def rest(self, _at_most_s: float) -> None:
-        """It has no disk."""
-
-    def follow(self, timeline: Timeline) -> None:
-        """No injected fault is its own to apply."""
-
-    def unready_links(self) -> list[str]:
-        return []
 
     def stop(self) -> None:
         self._processors.configure({})

@@ -26,6 +26,7 @@ from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.head_start import HeadStart
 from entlink.runtime.parts.name_book import NameBook
+from entlink.runtime.parts.part import CoreHost
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.simulator.truth import TruthFile
 from entlink.station.station import Legacy
@@ -61,7 +62,7 @@ class _Link:
         """For a herald, earlier by the head start."""
 
 
-class StationHost(metaclass=Slotted):
+class StationHost(CoreHost, metaclass=Slotted):
     def __init__(self, loop: Loop, layout: Layout, name: str, options: PartOptions) -> None:
         self._layout = layout
         self._name = name
@@ -141,9 +142,6 @@ class StationHost(metaclass=Slotted):
     def new_trouble(self) -> str | None:
         is_new, self._has_new_trouble = self._has_new_trouble, False
         return listed([*self._unopened.values()]) if is_new and self._unopened else None
-
-    def rest(self, _at_most_s: float) -> None:
-        """It has no disk."""
 
     def follow(self, timeline: Timeline) -> None:
         now = self._hear()

@@ -10,17 +10,17 @@ from entlink.model.time import NEVER
 from entlink.runtime.config.addresses import Endpoint, family_of, listening_address
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.faults import Timeline
 from entlink.runtime.io.tls import MAX_RECORD_BYTES
 from entlink.runtime.parts import control
 from entlink.runtime.parts.desk import DeskAnswer
+from entlink.runtime.parts.part import CoreHost
 from entlink.runtime.recorder.lines import in_words
 from entlink.runtime.recorder.port import Port
 from entlink.runtime.recorder.service import Service
 from entlink.runtime.recorder.settings import Settings, read_settings
 
 
-class RecorderHost:
+class RecorderHost(CoreHost):
     udp = None
 
     def __init__(self, layout: Layout, name: str) -> None:
@@ -52,15 +52,6 @@ class RecorderHost:
     def new_trouble(self) -> str | None:
         """No start or reload fails for a store."""
         return None
-
-    def rest(self, _at_most_s: float) -> None:
-        """A store is copied while it is in use."""
-
-    def follow(self, timeline: Timeline) -> None:
-        """No injected fault is its own to apply."""
-
-    def unready_links(self) -> list[str]:
-        return []
 
     def stop(self) -> None:
         """Whatever it has confirmed is on disk, and the nodes keep the rest."""

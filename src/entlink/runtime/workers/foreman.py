@@ -32,7 +32,7 @@ from entlink.runtime.parts.control import PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, DeskAnswer, Question
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.node_settings import NodeSettings
-from entlink.runtime.parts.part import Stopped, run_worker
+from entlink.runtime.parts.part import CoreHost, Stopped, run_worker
 from entlink.runtime.workers import ledgers
 from entlink.runtime.workers.host import Post, WorkerHost
 from entlink.runtime.workers.ports import open_sockets
@@ -53,9 +53,7 @@ class _Forked(NamedTuple):
     """It is hung up once the worker has ended."""
 
 
-class Foreman:
-    """Implements `CoreHost`."""
-
+class Foreman(CoreHost):
     udp = None
 
     def __init__(
@@ -114,9 +112,6 @@ class Foreman:
             first.histories |= answer.histories
             first.forgone += answer.forgone
         return first
-
-    def new_trouble(self) -> str | None:
-        return None
 
     def rest(self, at_most_s: float) -> None:
         """No worker stands still for long while another has yet to. A slow disk needs patience."""
