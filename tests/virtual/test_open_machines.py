@@ -61,7 +61,7 @@ def test_a_busy_host_goes_on_serving_its_own_links(takes_over):
     cluster.confine(2, turn_ns=360 * US)
     before = share_fulfilled(offer(cluster, 30, 2, own))
     for each in adopted * takes_over:
-        for at_s in arrivals(Random(each.name), 2, 30):
+        for at_s in arrivals(Random(each.name), 2, 120):
             cluster.at(cluster.now_s + at_s, cluster.app(each.a).order, each.b, FOUR_PAIRS)
     assert share_fulfilled(offer(cluster, 30, 2, own)) > 0.93 * before
 

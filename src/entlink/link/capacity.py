@@ -135,7 +135,11 @@ class Capacity:
         cells, cost_ns = self.cells, self.cells[_COST]
         now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
         cells[_GAPS] += (gaps - cells[_GAPS]) / 16
-        excess_ns = self._excess_ns(now) + cost_ns / _FULL_LOAD
+        if cells[_CALENDAR_TO] < now:
+            cells[_CALENDAR_TO] = now
+        place_ns = cost_ns / _FULL_LOAD * (cells[_CALENDAR_TO] < now + WIDEST_GAP_NS)
+        cells[_CALENDAR_TO] += place_ns  # in one short step, as other nodes do it too
+        excess_ns = self._excess_ns(now)
         lull_ends = now + max(_LULL_NS, _LULL_ORDERS * cost_ns)
         if now < cells[_FULL_TO]:
             cells[_FULL_TO] = min(cells[_FULL_TO] + cost_ns / _LEAST_LOAD, lull_ends)
@@ -149,8 +153,8 @@ class Capacity:
             cells[_BOOKED_TO] += cost_ns / _REFUSALS_PER_ORDER
         is_flood = not is_new or excess_ns > _LARGEST_BURST_NS
         if excess_ns > 0 and is_flood and not cells[_HAS_GAP]:  # No flow knows its place so far.
-            cells[_HAS_GAP], excess_ns = now > cells[_EXCUSED_TO], 0
-        cells[_CALENDAR_TO] = now + self._free_ns() + min(excess_ns, WIDEST_GAP_NS)
+            cells[_HAS_GAP] = now > cells[_EXCUSED_TO]
+            cells[_CALENDAR_TO] = now + self._free_ns()
 
     def pace(self, now: int) -> tuple[int, int, int]:
         """While it is full: the gap, the one delay, and how long at least it will stay full."""

@@ -19,7 +19,7 @@ from entlink.wire.records import Ticket
 CALM = Strain()
 _BRIEF_WAIT_NS = 5 * MS
 """Once flows take turns, so short a wait in the line would only cost the node a wake-up."""
-_LET_GO_NS = 250 * MS
+_LET_GO_NS, _ORDERS_PER_TURN = 250 * MS, 3
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
 _PUNCTUAL_NS, _LATE_IN_A_ROW, _READ_CPU_EVERY_NS = MS // 3, 3, 20 * MS
 _LATELY = 12
@@ -124,10 +124,14 @@ class Load(metaclass=Slotted):
         if late_ns > _PUNCTUAL_NS or self._lately_ns or now >= self._sample_at:
             self._follow_lateness(late_ns, spans, now)
 
-    def puts_off(self, ticket: Ticket, now: int) -> bool:
-        """Whether there is no time for the order just now. Its flow then gets a later place."""
+    def puts_off(self, ticket: Ticket, saved_turns: float, now: int) -> bool:
+        """Whether there is no time for the order just now. Its flow then gets a later place.
+
+        A flow may book further ahead for each turn that it has saved, so the modest go first.
+        """
         self._asked_at = now
-        if is_late := self.wait_ns(True, 0, now) > 0:
+        wait_ns = self.wait_ns(True, -int(_ORDERS_PER_TURN * saved_turns), now)
+        if is_late := wait_ns > _BRIEF_WAIT_NS * saved_turns:
             for capacity in *self._capacities, *self._capacities[1:]:  # A machine has both ends.
                 capacity.ask(gaps_of(ticket), now)
             self._follow_pace(now)
@@ -145,7 +149,7 @@ class Load(metaclass=Slotted):
             if now < capacity.cells[WATCHED_TO]:
                 capacity.ask(gaps_of(ticket), now)
         self._follow_pace(now)
-        return self.wait_ns(is_own, 0, now)
+        return self.wait_ns(is_own and not self.strain.gap_ns, 0, now)  # `puts_off` has judged it.
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""

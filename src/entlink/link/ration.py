@@ -18,7 +18,7 @@ from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
-_SAVED_TURNS = 3
+_SAVED_TURNS, _RARE_TURNS = 3, 30
 """A flow that has let its turns pass may make up for so many."""
 _HEAD_START_NS = 50 * MS
 """Every flow counts as having paused for so long when a gap begins."""
@@ -110,8 +110,11 @@ class Ration:
             since = now - int(min(saved, _SAVED_TURNS) * gap_ns / ticket.weight)
             self._take_turn(ticket, since, gap_ns)
             flow.is_modest = saved >= 1 or (flow.is_modest and not flow.refused)
-            is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
-            if flow.is_modest or is_rare or not self._load.puts_off(ticket, now):
+            if ticket.terms.deadline_ns > WIDEST_GAP_NS:  # Its flow may never order again.
+                saved = _RARE_TURNS
+            else:
+                saved = min(max(saved, flow.is_modest), _SAVED_TURNS)
+            if not self._load.puts_off(ticket, saved, now):
                 self._last = ticket, since
                 return None
         flow.refused += 1

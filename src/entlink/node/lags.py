@@ -207,6 +207,7 @@ class Lags:
         """An application may have seemed slow only because its machine was short of CPU."""
         for app, lag in self.by_app.items():
             if lag.taking.slow_ns > _SWOLLEN_NS:
+                self._apps[app].slow_since, self._apps[app].retime_at = NEVER, 0
                 self.retime(app, now, at_once=0)
 
     def _weigh(self, client: ClientConnection, pinging: _Pinging, took_ns: int, now: int) -> int:
