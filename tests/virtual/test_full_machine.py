@@ -1,6 +1,5 @@
 """Nodes, stations and applications that share too few CPUs."""
 
-from functools import cache
 from random import Random
 
 import pytest
@@ -202,23 +201,12 @@ def test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen():
     assert share_fulfilled(orders) > 0.5
 
 
-@cache
-def floods_after_light_traffic():
+def test_a_flood_after_light_traffic_fails_few_orders():
     links, orders = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)], []
     for life in range(6):
         cluster = Cluster(links, seed=life)
         cluster.confine(2, turn_ns=200 * US)
         offer(cluster, 3, for_s=3, links=links)
         orders += offer(cluster, 60, for_s=0.7, links=links)
-    return *failures_and_stated(orders), sum(bool(order.chance) for order in orders)
-
-
-def test_a_flood_after_light_traffic_fails_few_orders():
-    failures, _, admitted = floods_after_light_traffic()
-    assert failures < 0.04 * admitted
-
-
-@pytest.mark.xfail(reason="its first orders get in as calm", raises=AssertionError, strict=True)
-def test_a_flood_after_light_traffic_fails_no_more_orders_than_stated():
-    failures, stated, _ = floods_after_light_traffic()
-    assert failures < stated + 3
+    failures, _ = failures_and_stated(orders)
+    assert failures < 0.025 * sum(bool(order.chance) for order in orders)

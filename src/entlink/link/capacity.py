@@ -31,10 +31,12 @@ class Aims(NamedTuple):
     """An order's cost on one core, before any load has shown it. Too high is the safe side."""
     ends: int
     """So many of an order's ends count here, and each has the cost."""
+    unseen_ns: int
+    """A flood's CPU time shows only after so long, as a node counts it when it next has work."""
 
 
-PROCESS = Aims(1500 * US, 3, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1)
-MACHINE = Aims(1300 * US, 4, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2)
+PROCESS = Aims(1500 * US, 3, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1, 0)
+MACHINE = Aims(1300 * US, 4, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
@@ -224,8 +226,10 @@ class Capacity:
         due_ns *= _FULL_LOAD if is_paced else 1
         if cells[_SHARE] < allowed and now >= cells[_FULL_TO]:
             due_ns = min(due_ns, self._guess_ns)  # Much of the CPU time may be no order's.
-        # The latest orders' work is yet to come, so the cost falls only gently.
-        due_ns = min(max(due_ns, 0.43 * cost_ns, US), self._most_cost_ns)
+        # Orders seem cheap while their work is yet to come, and while long delays get them refused.
+        is_new = now < cells[_FULL_SINCE] + self._aims.unseen_ns
+        least = 0.9 if is_new or cells[_LATELY] > _SWAMPED * self._aims.late_ns else 0.43
+        due_ns = min(max(due_ns, least * cost_ns, US), self._most_cost_ns)
         span_ns = min(span_ns, _WINDOW_NS)
         cells[_COST] *= (change := (due_ns / cost_ns) ** (span_ns / (span_ns + _FOLLOWING_NS)))
         if change < 1:  # The orders so far have booked too much.
