@@ -93,7 +93,8 @@ class Capacity:
         cells = self.cells
         if (calm_ns := now - cells[WATCHED_TO]) >= 0:
             faded = calm_ns / (calm_ns + _FORGETTING_NS) if cells[_NAME] else 1
-            cells[_PRICE] = cells[_COST] = cells[_COST] + (self._guess_ns - cells[_COST]) * faded
+            cells[_COST] += (self._guess_ns - cells[_COST]) * faded
+            cells[_PRICE] = cells[_COST] = min(cells[_COST], self._guess_ns)
             cells[_ALLOWED] += (self._aims.first_share - cells[_ALLOWED]) * faded
             cells[_CPU] = cells[_ORDERS] = cells[_SHARE] = cells[_RATE] = cells[_TIMERS] = 0
             cells[_LATE] = 0
