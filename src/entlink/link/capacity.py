@@ -17,8 +17,6 @@ from entlink.model.time import MS, SECOND, US
 class Aims(NamedTuple):
     late_ns: float
     """The cores are full once timers run so late on average."""
-    delay_per_lateness: float
-    """One step of a hand-over in ten may then take so many times as long."""
     least_share: float
     """Nodes that use less of the cores are not the cause of any lateness."""
     harmless_share: float
@@ -35,15 +33,15 @@ class Aims(NamedTuple):
     """A flood's CPU time shows only after so long, as a node counts it when it next has work."""
 
 
-PROCESS = Aims(1500 * US, 3, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1, 0)
-MACHINE = Aims(1300 * US, 4, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
+PROCESS = Aims(1500 * US, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1, 0)
+MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
 _CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP = range(16, SHARED_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
-_GENTLY, _SWAMPED, _MOST_ERROR = 0.15, 2, 8
+_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
 _MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _FULL_LOAD, _LEAST_LOAD = 0.95, 0.6
@@ -100,7 +98,7 @@ class Capacity:
             cells[_LATE] = 0
             cells[_NAME], cells[_REVIEWED_AT], cells[_GAPS] = cells[_NAME] or now, now, 1
             cells[_CALENDAR_TO], cells[_LATELY] = cells[_BOOKED_TO], self._aims.late_ns
-            cells[_DELAY] = coarse(self._aims.delay_per_lateness * self._aims.late_ns)
+            cells[_DELAY] = coarse(_DELAY_PER_LATENESS * self._aims.late_ns)
         cells[WATCHED_TO] = now + _WATCH_NS
 
     def excuse(self, until: int) -> None:
@@ -197,7 +195,7 @@ class Capacity:
         cells[_PRICE] = min(cells[_COST] * surge, self._most_cost_ns)
         change_ns = max(cells[_LATE], aims.late_ns / 2) - cells[_LATELY]
         cells[_LATELY] += change_ns * (weight if change_ns > 0 else weight / 4)
-        delay_ns = aims.delay_per_lateness * cells[_LATELY]
+        delay_ns = _DELAY_PER_LATENESS * cells[_LATELY]
         if not cells[_DELAY] / 2 < delay_ns < cells[_DELAY] * 1.5:  # A change needs new plans.
             cells[_DELAY] = coarse(delay_ns)
 
@@ -229,7 +227,7 @@ class Capacity:
             due_ns = min(due_ns, self._guess_ns)  # Much of the CPU time may be no order's.
         # Orders seem cheap while their work is yet to come, and while long delays get them refused.
         is_new = now < cells[_FULL_SINCE] + self._aims.unseen_ns
-        least = 0.9 if is_new or cells[_LATELY] > _SWAMPED * self._aims.late_ns else 0.43
+        least = 0.9 if is_new or cells[_LATELY] > 2 * self._aims.late_ns else 0.43
         due_ns = min(max(due_ns, least * cost_ns, US), self._most_cost_ns)
         span_ns = min(span_ns, _WINDOW_NS)
         cells[_COST] *= (change := (due_ns / cost_ns) ** (span_ns / (span_ns + _FOLLOWING_NS)))
