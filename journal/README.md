@@ -73,6 +73,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Admitting only what a node has the time for](overload.md)
 - [Booking an order's time in advance](booking-time.md)
 - [Shedding at a steady rate](steady-shedding.md)
+- [One pace for a full machine](one-pace.md)
 - [Why the metro's goodput fell as its load rose](metro-under-overload.md)
 - [Charging timed sets for the time that they deny](denied-time.md)
 

@@ -1,6 +1,6 @@
 # Booking an order's time in advance
 
-This replaces the pressure of [the first gap](overload.md), which commit 5492cd0e has. docs/protocol.md has the rule as it ships.
+This replaces the pressure of [the first gap](overload.md), which commit 5492cd0e has. Its gap has in turn been replaced by [turns from a calendar](one-pace.md).
 
 ## The problem
 

@@ -17,6 +17,8 @@ from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
 CALM = Strain()
+SAVED_TURNS = 3
+"""A flow that has let its turns pass may make up for so many."""
 _BRIEF_WAIT_NS = 5 * MS
 """Once flows take turns, so short a wait in the line would only cost the node a wake-up."""
 _LET_GO_NS, _ORDERS_PER_TURN = 250 * MS, 3
@@ -130,8 +132,7 @@ class Load(metaclass=Slotted):
         A flow may book further ahead for each turn that it has saved, so the modest go first.
         """
         self._asked_at = now
-        wait_ns = self.wait_ns(True, -int(_ORDERS_PER_TURN * saved_turns), now)
-        if is_late := wait_ns > _BRIEF_WAIT_NS * saved_turns:
+        if is_late := self._overdraft_ns(True, min(saved_turns, SAVED_TURNS), now) > 0:
             for capacity in *self._capacities, *self._capacities[1:]:  # A machine has both ends.
                 capacity.ask(gaps_of(ticket), now)
             self._follow_pace(now)
@@ -149,7 +150,11 @@ class Load(metaclass=Slotted):
             if now < capacity.cells[WATCHED_TO]:
                 capacity.ask(gaps_of(ticket), now)
         self._follow_pace(now)
-        return self.wait_ns(is_own and not self.strain.gap_ns, 0, now)  # `puts_off` has judged it.
+        return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
+
+    def _overdraft_ns(self, is_own: bool, saved_turns: float, now: int) -> int:
+        wait_ns = self.wait_ns(is_own, -int(_ORDERS_PER_TURN * saved_turns), now)
+        return wait_ns - int(_BRIEF_WAIT_NS * saved_turns)
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""

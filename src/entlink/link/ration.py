@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from entlink.link.capacity import WIDEST_GAP_NS
-from entlink.link.load import CALM, Load, gaps_of
+from entlink.link.load import CALM, SAVED_TURNS, Load, gaps_of
 from entlink.model.delays import slower
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote
@@ -18,8 +18,8 @@ from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
-_SAVED_TURNS, _RARE_TURNS = 3, 30
-"""A flow that has let its turns pass may make up for so many."""
+_NARROW_GAP_NS = 150 * MS
+"""A wider gap means so many flows that the modest ones would fill the lines by themselves."""
 _HEAD_START_NS = 50 * MS
 """Every flow counts as having paused for so long when a gap begins."""
 
@@ -107,14 +107,12 @@ class Ration:
         flow = self._flow(ticket)
         flow.refused += withheld
         if (saved := (now - flow.turn_at) * ticket.weight / gap_ns) >= 0:
-            since = now - int(min(saved, _SAVED_TURNS) * gap_ns / ticket.weight)
+            since = now - int(min(saved, SAVED_TURNS) * gap_ns / ticket.weight)
             self._take_turn(ticket, since, gap_ns)
             flow.is_modest = saved >= 1 or (flow.is_modest and not flow.refused)
-            if ticket.terms.deadline_ns > WIDEST_GAP_NS:  # Its flow may never order again.
-                saved = _RARE_TURNS
-            else:
-                saved = min(max(saved, flow.is_modest), _SAVED_TURNS)
-            if not self._load.puts_off(ticket, saved, now):
+            is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
+            may_wait = is_rare or (flow.is_modest and gap_ns < _NARROW_GAP_NS)
+            if may_wait or not self._load.puts_off(ticket, saved, now):
                 self._last = ticket, since
                 return None
         flow.refused += 1
