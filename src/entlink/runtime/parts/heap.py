@@ -28,9 +28,12 @@ _clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear
 
 
 def environment() -> dict[str, str]:
-    """What glibc reads only as a program starts. The operator's own settings come last, and win."""
+    """What is read only as a program starts. The operator's own tunables come last, and win.
+
+    Without the columns of tracebacks, a node's code lies on fewer pages for it to copy.
+    """
     own = os.environ.get("GLIBC_TUNABLES")
-    return {"GLIBC_TUNABLES": f"{TUNABLES}:{own}" if own else TUNABLES}
+    return {"GLIBC_TUNABLES": f"{TUNABLES}:{own}" if own else TUNABLES, "PYTHONNODEBUGRANGES": "1"}
 
 
 def prepare_to_share() -> None:
