@@ -12,6 +12,7 @@ The shares are from `perf` and from a sampler of Python's stacks.
 | Write frames on a native thread, on ext4 | 0.95, 0.93, 0.99 | the same |
 | Ship only what is new, and confirm less often | 0.99, 0.99, 0.99 | the same |
 | Fork in one loop | not measured | 86 MB less for 400 idle nodes |
+| Drop the columns of tracebacks | not measured | 0.6 to 1.2% less |
 
 ## The cipher
 
@@ -53,17 +54,24 @@ We first let that write cancel the next sync, as any sync does. But a slow or un
 - A recorder confirmed each batch, which woke each node twice in 4 s. A node now asks for that only when it can drop files, when 32 KiB are unconfirmed, or when somebody waits.
 - A recorder whose commits take over 0.5% of its time commits every 6 s at the longest, where it was 2 s.
 
-RESULTS
+The whole metro ran for 24 s on eight shared cores, once with each pause. The recorders took 0.13 cores with 6 s and 0.18 with 2 s, which is 3.2% and 4.1% of what the nodes took.
+On a quiet machine they took 0.075 cores, where they had taken 0.11. **That misses the aim** of 3% of a metro at 0.6 of release 0.5.0's CPU time, which is 0.068. Half of what is left is rows and notes in SQLite, and a quarter is reading the sockets.
 
 | Option | Why not |
 |---|---|
 | A follower with no open order echoes a mark only with its next datagram. | It was built, and removed in "Echo a mark at once again". It could save under 1%, and a link stayed without a span for longer after a loss. |
+| A recorder sleeps for 20 ms after a batch, so that many share a wake-up. | It was built, and removed in "Wake a recorder for each batch again". On `swarm` at 0.4 of its size, the recorders took 1.12 and 0.95 of their time. |
 | Send each round to only one of the twins. | A host that has both ends and one store would take 8 s of bills with it, where it now takes 4. By the profile the recorders would save about a quarter. |
 
 ## Memory
 
 A node has about 13 MB of its own, and allocates under 2 MB of that. The rest are copies of its parent's pages. We had overlooked that the *parent's* writes count too: each page that it writes between two forks stays with the earlier child alone.
 It copied its table of all parts twice for each fork, and each child then walked every link to learn whether it was a hub. Both now happen once, before the first fork.
+
+Python's tables of columns lie between the objects that a node writes to, so the supervisor now starts without them. Tracebacks keep their lines, and lose their carets.
+One arena for `malloc` gained nothing that we could tell from noise.
+
+Before that last change, the idle metro took 4,758 MB with its recorders, and release 0.5.0 took 4,674. Under load the two took 5,619 and 5,566, but another run of the same code took 5,838. So most of the 260 MB is won back, and we have not shown that all is.
 
 ## What was left alone
 
@@ -76,7 +84,7 @@ It copied its table of all parts twice for each fork, and each child then walked
 | `timerfd_settime` | 18 | 17 |
 | All | 182 | 128 |
 
-- The last two take 0.3% and 0.4% of the service. Setting a timer costs about 3 µs and a wake-up over 40, so leaving an early timer armed would lose.
+- The last two take 0.3% and 0.4% of the service. Setting a timer costs about 3 µs, and even a wake-up that stays in C about 80, so leaving an early timer armed would lose.
 - Forty idle nodes took 28.5 ms a second, and now take 21.8, as release 0.5.0 does (22.0). With no housekeeping at all for links without orders they took 19.7. That bounds the gain at 0.5% of the metro, and would delay the checks of clocks and of untold outcomes.
 - A sample of test pairs wakes each end twice in 30 s, and its result rides on keep-alives.
 

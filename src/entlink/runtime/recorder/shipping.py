@@ -86,7 +86,6 @@ class Shipping:
         self._contacts: dict[str, _Contact] = {}
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
-        self._will_doze = False
         self._is_urgent = asyncio.Event()
         self._proving = asyncio.Lock()
         self.configure(settings)
@@ -213,19 +212,11 @@ class Shipping:
             self._inbox_bytes += len(data)
             if message or self._inbox_bytes > FULL_INBOX_BYTES:
                 self._is_urgent.set()
-            elif not self._will_doze:
-                self._will_doze = True
-                asyncio.get_running_loop().call_soon(self._doze)
             while self._inbox_bytes > FULL_INBOX_BYTES:
                 await asyncio.sleep(LEAST_COMMIT_GAP_S)
         elif contact.queries < MAX_QUERIES_A_NODE:  # The node gives up on any others.
             contact.queries += 1
             self._tasks.create_task(self._reply(node, contact, line, message))
-
-    def _doze(self) -> None:
-        """It blocks the loop on purpose, so that many nodes' batches share its next wake-up."""
-        self._will_doze = False
-        time.sleep(LEAST_COMMIT_GAP_S)
 
     async def _call(self, work: Callable[[Recorder], T]) -> T:
         """The core first gets all that has been heard."""
