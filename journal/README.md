@@ -63,6 +63,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Late answers, in the order of arrival](late-answers.md)
 - [Where a full link's time goes](lost-link-time.md)
 - [The chances of short stored orders](short-orders.md)
+- [Telling a constant delay from jitter](delay-and-jitter.md)
 - [A measured order's waits for disks and messages](measured-waits.md)
 - [Judging an order cheaply](cheap-judging.md)
 - [How long a set takes to gather](gathering-times.md)

@@ -10,7 +10,6 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, US
 from entlink.policy import explanations
 from entlink.policy.plans import plan_for
-from entlink.policy.pooling import PooledHandOver
 from tests.policy.test_admission import NOW, QUICK, SERIAL, job, policy_for
 from tests.support.virtual import ONE_PAIR, SENSING, link
 
@@ -82,13 +81,3 @@ def test_nor_is_a_stored_one_that_needs_no_warm_memory():
     late = job(Terms("keep", 5, 0.5, 36), now=NOW - 9 * MS)
     late.late_ns = 9 * MS
     assert policy_for(link()).quote(late, NOW).cause is Cause.DELAY
-
-
-def test_a_busy_link_gives_like_hand_overs_one_estimate_and_a_slower_one_its_own():
-    def taking(usual_us):
-        return QUICK._replace(taking=Delay(usual_us * US, 2 * usual_us * US))
-
-    pool, rng = PooledHandOver(taking(500)), Random(1)
-    assert {pool.smooth(taking(rng.randrange(430, 570))) for _ in range(100)} == {taking(500)}
-    assert pool.smooth(taking(1000)) == taking(1000)
-    assert [pool.smooth(taking(640)) for _ in range(40)][-1] == taking(640)

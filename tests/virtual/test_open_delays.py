@@ -37,9 +37,10 @@ def test_a_modest_application_gets_half_of_its_orders_beside_a_flood(is_starved)
 @fails_if("syncs_are_slow", "a stated 0.5 is nearly a true 0.8")
 def test_a_groups_chance_is_not_too_low(syncs_are_slow):
     timing = Timing(sync=Span(6 * MS, 6 * MS)) if syncs_are_slow else Timing()
-    cluster, peers = star(3, seed=1, timing=timing)
-    results = run_groups(cluster, peers, group_terms(8, 200), 50, pause_s=0.08)
-    assert_true_chances(results, most_too_low=0.06)
+    for seed in range(1, 4 if syncs_are_slow else 2):  # One life can be lucky.
+        cluster, peers = star(3, seed=seed, timing=timing)
+        results = run_groups(cluster, peers, group_terms(8, 200), 50, pause_s=0.08)
+        assert_true_chances(results, most_too_low=0.06)
 
 
 @fails_if("are_brief", "their chance is stated too low")

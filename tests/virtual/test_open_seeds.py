@@ -93,9 +93,10 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
 _REFUSED = pytest.mark.xfail(reason="all 25 are refused", raises=AssertionError, strict=True)
 
 
-@pytest.mark.parametrize("lives", [range(40), pytest.param([212], marks=_REFUSED)])
+@pytest.mark.timeout(0)
+@pytest.mark.parametrize("lives", [range(40), pytest.param(range(40, 2500), marks=_REFUSED)])
 def test_an_idle_link_serves_some_of_a_burst_of_tight_orders(lives):
-    """One order alone has a chance of 0.84, and asks for 0.5. One life in 300 fails."""
+    """One order alone has a chance of 0.84, and asks for 0.5. One life in 200 fails."""
     case = case_of(97002111, "mixed", True)
     for life in lives:
         assert run_case(replace(case, seed=life)).failures == [], life

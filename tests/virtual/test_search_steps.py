@@ -43,7 +43,7 @@ def test_both_ends_agree_on_a_reopened_order_that_only_a_returning_disk_has():
 
 def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch):
     monkeypatch.setattr(catch_up, "_may_have_filed_more", catch_up._may_have_more)
-    assert "archives_differ" in kinds_found("returns")
+    assert "archives_differ" in kinds_found("returns", 400)
 
 
 def test_it_finds_a_guessed_timetable_that_fails_a_fulfilled_order(monkeypatch):

@@ -12,12 +12,12 @@ from entlink.lab.audit.promises.chances import tail
 from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
-from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.lab.virtual.timing import IDEAL, USUAL, Span, Timing
 from entlink.link.lead.short_orders import Step
 from entlink.model.delays import Delay
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from tests.support.virtual import link
+from tests.support.virtual import link, run_to_end
 
 FAST = replace(link(qubits=40, success_prob=2e-3, decay_ms=517), km=1)
 HOP = Span(120 * US, 120 * US, 1.1)
@@ -159,3 +159,27 @@ def test_a_link_learns_from_orders_that_came_too_late_for_its_warm_memory():
         orders += offer(cluster, {"app": pairs(1, 6.1, confidence=0.5)}, 15, 20)["app"]
         assert served(offer(cluster, {"app": pairs(1, 12, confidence=0.8)}, 5, 20)["app"]) > 0.8
     assert chance_of_so_many_failures(orders) > 1e-3
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_refusal_for_a_slow_disk_gets_its_client_the_tickets_that_it_needs(node, peer, seed):
+    cluster, orders = Cluster([FAST], seed=seed, timing=IDEAL), []
+    cluster.inject("disk_slow", "*", 100, 20)
+    run_to_end(cluster, *[cluster.app(node).order(peer, pairs(1, 500)) for _ in range(3)])
+    cluster.run(1)
+    for _ in range(20):
+        orders.append(cluster.app(node).order(peer, pairs(1, 9), is_made_up=True))
+        cluster.run(0.2)
+    assert orders[0].declined.cause == "disk" and served(orders[1:]) > 0.9
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("delay_ms", "decay_ms"), [(1, 26), (2.5, 52)])
+def test_a_constant_delay_leaves_brief_pairs_the_rest_of_their_life(delay_ms, decay_ms, seed):
+    """They last for 3 and 6 ms, and a hand-over takes 0.4 ms more than the delay."""
+    cluster = Cluster([link(success_prob=5e-4, decay_ms=decay_ms)], seed=seed, timing=IDEAL)
+    cluster.inject("delay", "*", 100, delay_ms)
+    offer(cluster, {"app": pairs(2, 200)}, 2, 10)
+    orders = offer(cluster, {"app": pairs(2, 200)}, 15, 10)["app"]
+    assert served(orders) > 0.95 and chance_of_so_many_failures(orders) > 1e-4

@@ -1,9 +1,10 @@
-"""Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
+"""Measured delays. They change only by more than a wobble, so that plans can be reused."""
 
 import math
 from array import array
 from bisect import bisect_left
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -18,8 +19,10 @@ ONE_WAY = 0.6
 _STEPS = [0, *(int(STEP**power) for power in range(192))]
 _BETWEEN_STEPS = [1, *(STEP ** (power + 0.5) for power in range(191))]
 _SMALL_NS = 3 * MS
-"""Delays below this are worked out again only now and then, unless a sample is clearly slower."""
-_SAMPLES, _LONG_RUN = 32, 96
+"""A delay below this is no slow spell, so two quick samples end nothing."""
+_SAMPLES, _LONG_RUN = 32, 128
+"""A delay rests on the second number of samples, unless the first number show a change."""
+_LEAST_WOBBLE_NS = 40 * US
 _FAR = 4
 _FINE_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
 _IDLE_WAITING = 1 / 3
@@ -113,6 +116,13 @@ class Delays(NamedTuple):
         return self.herald.slow_ns + self.taking.slow_ns
 
 
+@lru_cache(maxsize=64)
+def one_way(round_trip_ns: int, varying_ns: int) -> Delay:
+    """A guess from a round trip, of which only so much varies. The rest may be a long fibre."""
+    hop_ns, varying_ns = round_trip_ns // 2, min(varying_ns, round_trip_ns)
+    return Delay(hop_ns + varying_ns // 10, hop_ns + varying_ns // 2)
+
+
 def coarse(ns: float) -> int:
     """The nearest step."""
     return _STEPS[bisect_left(_BETWEEN_STEPS, ns)]
@@ -166,17 +176,15 @@ class Samples:
             del self._recent[:]
 
     def add(self, ns: int, now: int) -> bool:
-        """Returns whether `delay` has changed. It ignores a wobble of one step."""
+        """Returns whether `delay` has changed. It ignores a wobble."""
         if self._unseen and self._low <= ns <= self._high:
             self._recent.append(ns)
             self.at, self._unseen = now, self._unseen - 1
             return False
         has_changed, count = self._look(ns, now), len(self._recent)
-        if (slow_ns := self.delay.slow_ns) < _SMALL_NS:
-            self._low, self._high, self._unseen = 0, 3 * slow_ns // 2, min(count, _SAMPLES // 4)
-        else:
-            self._low, self._high = slow_ns // _FAR, slow_ns
-            self._unseen = min(count, _SAMPLES) // 5
+        usual_ns, slow_ns = self.delay
+        self._low, self._high = slow_ns // _FAR * (slow_ns > _SMALL_NS), 2 * slow_ns - usual_ns
+        self._unseen = count // 8
         return has_changed
 
     def _look(self, ns: int, now: int) -> bool:
@@ -185,26 +193,30 @@ class Samples:
             recent[-1] = max(ns, recent[-1])  # It is the same pause, but only for so long.
             self.at = min(now, self.at + ns // 2)
             return False
-        is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
+        slower_ns = max(ns, recent[-1]) if recent else NEVER
+        is_over = self._in_spells and _FAR * slower_ns < old_slow and old_slow > _SMALL_NS
         recent.append(ns)
-        del recent[: -2 if is_over else -_SAMPLES if self._in_spells else -_LONG_RUN]
+        del recent[: -2 if is_over else -_LONG_RUN]
         self.at = now
-        slow, usual = self._slow_and_usual(recent[-_SAMPLES:])
-        if len(recent) > _SAMPLES and slow < 0.6 * old_slow:  # The latest may just be lucky.
-            slow, usual = max((slow, usual), self._slow_and_usual(recent))
-        if (
-            0.7 * old_usual <= usual <= 1.25 * old_usual
-            and 0.6 * old_slow <= slow <= 1.3 * old_slow
-        ):
+        usual, slow = self._figures(recent)
+        if len(recent) > _SAMPLES:
+            latest = self._figures(recent[-_SAMPLES:])
+            luck_ns = max(slow - usual, usual // 8)
+            is_quicker = self._in_spells and latest.slow_ns < usual
+            if is_quicker or latest.slow_ns > slow + 2 * luck_ns or latest[0] > usual + luck_ns:
+                usual, slow = latest
+                del recent[:-_SAMPLES]
+        wobble_ns = max((old_slow - old_usual) // 4, old_usual // 32, _LEAST_WOBBLE_NS)
+        if old_usual and max(abs(usual - old_usual), abs(slow - old_slow)) <= wobble_ns:
             return False
-        self.delay = Delay(coarse(usual), coarse(slow))
+        self.delay = Delay(usual, slow)
         return True
 
-    def _slow_and_usual(self, samples: Sequence[int]) -> tuple[int, float]:
+    def _figures(self, samples: Sequence[int]) -> Delay:
         count = len(samples)
-        passed_over = (count > (3 if self._in_spells else 1)) + count // 24
+        passed_over = max(count > (3 if self._in_spells else 1), count // 12)
         ordered = sorted(samples)[: count - passed_over]
-        return ordered[-1], (sum(ordered) + ordered[-1] * passed_over) / count
+        return Delay((sum(ordered) + ordered[-1] * passed_over) // count, ordered[-1])
 
 
 class Saves:

@@ -29,6 +29,8 @@ class Job(Struct, eq=False):
     """How many of its flow's orders it counts as, if a full machine has refused others unseen."""
     not_before: int = -NEVER
     """A standing order's periods cannot start before this time, when the order came."""
+    spared_ns: int = 0
+    """A ticket spares the order this wait for the disks, unless its grant is held back."""
     made: int = 0
     """The pairs that a measured order has had, the lost ones included."""
     returns_by: int = -NEVER

@@ -65,7 +65,7 @@ _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
 _STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
 """Stalls are too rare to show in a link's delays. A set takes up to this risk to outlast one."""
-_NEGLIGIBLE = 1e-4
+_SELDOM, _NEGLIGIBLE = 0.02, 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -203,6 +203,8 @@ class Plan:
         assert self.recipe is not None
         cutoff_ns, stale_ns = self.recipe.cutoff_ns, self.recipe.margin_ns + self.recipe.grace_ns
         if self.source.rate * cutoff_ns < 4 or not 1 < (warm_ns + stale_ns) / cutoff_ns < 4:
+            return 0.0
+        if stale_ns <= _staggered_ns(self.source, self.pairs):
             return 0.0
         return stale_ns * ((warm_ns + stale_ns) % cutoff_ns < stale_ns + self.alone.time[0])
 
@@ -371,10 +373,17 @@ def _plan(
     if grants > 1:  # Pairs grow old in each pause, and so long an order can do without those.
         margin_ns = max(margin_ns, life_ns / 2)
     # However wide the margin, the station must have time to gather the pairs and to see them.
-    seeing_ns = life_ns if delays.is_cpu_short else delays.herald.slow_ns
+    seeing_ns = min(delays.herald.slow_ns, MS // 4 + 2 * delays.herald.spread_ns)
+    seeing_ns = life_ns if delays.is_cpu_short else seeing_ns
     window_ns = link.herald_delay_ns + max(int(_filling(source, at_once)[0]), seeing_ns)
-    most_ns = min(max(life_ns // 2, life_ns - window_ns), HANDOVER_LIMIT_NS)
-    margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), most_ns)
+    needed_ns = min(int(hand_over.exceeded_by(_SELDOM)), life_ns - seeing_ns - link.herald_delay_ns)
+    most_ns = min(max(life_ns // 2, life_ns - window_ns, needed_ns), HANDOVER_LIMIT_NS)
+    margin_ns = min(hand_over.usual_ns + coarse(margin_ns - hand_over.usual_ns), most_ns)
+    staggered_ns = _staggered_ns(source, at_once) - delays.grace_ns
+    if delays.opening.usual_ns and margin_ns > staggered_ns > hand_over.exceeded_by(
+        _RISK_FOR_STALLS
+    ):
+        margin_ns = staggered_ns  # A short order is thus spared the emptying of the memory.
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
     spare_ns = life_ns - int(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs))
     is_batched = worth > TIGHT or delays.is_cpu_short
@@ -402,6 +411,7 @@ def _plan(
     refill_ns = _slow_filling_ns(source, at_once) + 4 / source.rate_beside(0) + delays.peer_ns
     left_ns = terms.deadline_ns - arming_ns - closing_ns
     is_blocked = refill_ns < min(margin_ns, left_ns) and left_ns < 2 * margin_ns + refill_ns
+    is_blocked &= margin_ns > staggered_ns
     if terms.fresh or is_blocked:  # It begins once the station has had the devices emptied.
         recipe, opening_ns = replace(recipe, empties=True), arming_ns + delays.herald.usual_ns
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
@@ -497,6 +507,14 @@ def _life_to_use(
 def _filling(source: Emitters, pairs: int) -> Cumulants:
     """The time from a set's first pair to its last, if none expires."""
     return stages([source.rate_beside(taken) for taken in range(1, pairs)])
+
+
+def _staggered_ns(source: Emitters, pairs: int) -> int:
+    """After an empty memory's first pair, ample pairs for a set come at least so much later.
+
+    So with no wider a margin, even a memory that filled in one burst always has a fresh set.
+    """
+    return int(_filling(source, source.qubits - 2 * pairs - 4)[0])
 
 
 def _slow_filling_ns(source: Emitters, pairs: int) -> float:

@@ -128,7 +128,8 @@ class Queue:
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
         if is_held_back := position and self.must_wait(plan, position):
-            waits = max(waits, self._held_back_until(plan, position) - now) + plan.opening_ns
+            waits = max(waits, self._held_back_until(plan, position) - now)
+            waits += plan.opening_ns + job.spared_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
             holds = sorted(holds + self._slipping(plan, position))
@@ -217,7 +218,7 @@ class Queue:
         position = self.entries.index(entry) if job in self.by_job else self.position_of(entry.rank)
         if not self.must_wait(plan, position, job.starts):
             return 0
-        return max(self._held_back_until(plan, position), now) + plan.arming_ns
+        return max(self._held_back_until(plan, position), now) + plan.arming_ns + job.spared_ns
 
     def _held_back_until(self, plan: Plan, position: int) -> int:
         """Until when jobs in front that wait for readers or for a noisy link hold the plan back."""

@@ -99,6 +99,10 @@ class Schedule(ABC):
         return self.queue.warmth
 
     @property
+    def is_idle(self) -> bool:
+        return not (self.queue.entries or self.standing.bookings or self.bookings.active)
+
+    @property
     def review_at(self) -> int:
         """When to call `review`. A booking that has the link to itself needs no instalments."""
         bookings, queue = self.bookings, self.queue

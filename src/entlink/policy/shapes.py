@@ -13,16 +13,17 @@ from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.job import Job
 from entlink.policy.plans import EASY, FAIR, MOST_CONFIDENT, Plan
-from entlink.policy.pooling import PooledHandOver
 from entlink.policy.schedule import Schedule
 
 _REMEMBERED = 32
 _MOST_LEEWAY_NS = 2 * MS
 _AMPLE_LEEWAYS = 6
+_OF_AMPLE_DEADLINE, _MOST_AMPLE_NS = 8, 8 * MS
 _NOTABLE_MISS = 0.001
 """A plan whose hand-overs are late this often is made afresh whenever they change."""
-_OF_MARGIN, _OF_DEADLINE = 12, 100
-"""A hand-over may differ by this fraction of the margin, and all else by that of the deadline."""
+_OF_MARGIN, _OF_DEADLINE, _OF_STEPS = 12, 100, 24
+"""A hand-over may differ by this fraction of the margin, and all else by that of the deadline.
+A short order's two steps may differ by this fraction of themselves."""
 
 
 @dataclass(slots=True)
@@ -30,21 +31,32 @@ class _Shape:
     delays: Delays
     refusal: Quote | None
     """The answer, if the hardware cannot serve such an order at all."""
-    pool: PooledHandOver
     worth: int
     was_warm: bool
     hand_over: range
     other: range
     overstay: range
     """The slow delays that the plan suits. They are empty if any change matters."""
+    idle_hand_over_ns: int
+    idle_ns: int
+    """On an idle link it suits any hand-over under the first, and all delays under the second."""
 
-    def suits(self, new: Delays, worth: int, is_warm: bool) -> bool:
-        old = self.delays
+    def suits(self, job: Job, worth: int, is_warm: bool, is_idle: bool) -> bool:
+        new, old = job.delays, self.delays
+        hand_over_ns, other_ns = _hand_over_ns(new), _other_ns(new)
+        overstay_ns = new.overstay.slow_ns
+        is_near = (
+            is_idle
+            and hand_over_ns < self.idle_hand_over_ns
+            and other_ns + overstay_ns + job.late_ns < self.idle_ns
+        ) or (
+            hand_over_ns in self.hand_over
+            and other_ns in self.other
+            and overstay_ns in self.overstay
+        )
         return (
-            (self.was_warm == is_warm if self.refusal else worth >= self.worth)
-            and _hand_over_ns(new) in self.hand_over
-            and _other_ns(new) in self.other
-            and new.overstay.slow_ns in self.overstay
+            is_near
+            and (self.was_warm == is_warm if self.refusal else worth >= self.worth)
             and new.grace_ns == old.grace_ns
             and new.is_cpu_short == old.is_cpu_short
             and new.is_sealed_at_holder == old.is_sealed_at_holder
@@ -54,26 +66,28 @@ class _Shape:
 class Shapes:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
-        self._known: dict[Terms, _Shape] = {}
+        self._known: dict[Terms | tuple[Terms, str, bool], _Shape] = {}
 
     def objection(self, job: Job, worth: int) -> Quote | None:
-        """The refusal, if the job is beyond the hardware. This may give the job earlier delays."""
-        shape, is_warm = self._known.get(job.terms), self._schedule.queue.warmth.cutoff_ns > 0
-        if worth != EASY and shape and shape.other and not shape.refusal:
-            if (delays := shape.pool.smooth(job.delays)) is job.delays:
-                return None  # The shape stays that of the typical order.
-            job.delays = delays
-        if shape and shape.suits(job.delays, worth, is_warm):
+        """The refusal, if the job is beyond the hardware. This may give the job earlier delays.
+
+        A short order's steps are its own flow's, and are timed apart if it has a ticket.
+        """
+        terms, delays = job.terms, job.delays
+        key = (terms, job.flow, not delays.sync.usual_ns) if delays.opening.usual_ns else terms
+        shape, queue = self._known.get(key), self._schedule.queue
+        is_warm, is_idle = queue.warmth.cutoff_ns > 0, self._schedule.is_idle
+        if shape and shape.suits(job, worth, is_warm, is_idle):
             job.delays = shape.delays
             return shape.refusal
         if len(self._known) >= _REMEMBERED:
             self._known.clear()
-        shape = self._known[job.terms] = self._shape(job, worth, shape, is_warm)
+        shape = self._known[key] = self._shape(job, worth, shape, is_warm)
         return shape.refusal
 
     def _shape(self, job: Job, worth: int, earlier: _Shape | None, is_warm: bool) -> _Shape:
         """The plan that the job needs anyway nearly always shows that the hardware will do."""
-        schedule, terms = self._schedule, job.terms
+        schedule, terms, delays = self._schedule, job.terms, job.delays
         plan: Plan | None = None
         if not (earlier.refusal if earlier else explanations.impossible(schedule.link, terms)):
             plan = schedule.plan(job, worth)
@@ -83,26 +97,42 @@ class Shapes:
         if not is_possible:
             refusal = explanations.beyond_the_hardware(schedule, schedule.reserve, job)
         rounds = 1 + terms.pairs // schedule.link.qubits * (terms.mode == "keep")
-        hand_over_ns = other_ns = min(terms.deadline_ns // _OF_DEADLINE // rounds, _MOST_LEEWAY_NS)
+        other_ns = min(terms.deadline_ns // _OF_DEADLINE // rounds, _MOST_LEEWAY_NS)
+        hand_over_ns = overstay_ns = other_ns
+        if is_short := delays.opening.usual_ns:  # Its steps include all that a hand-over costs it.
+            other_ns = max(other_ns, _other_ns(delays) // _OF_STEPS)
+            hand_over_ns = overstay_ns = _MOST_LEEWAY_NS // 2 // rounds
         if refusal:  # A counter-offer's margin is typically this part of the decay time.
-            hand_over_ns = min(int(schedule.link.decay_ms * MS) // 64 // _OF_MARGIN, other_ns)
+            hand_over_ns = min(int(schedule.link.decay_ms * MS) // 64 // _OF_MARGIN, hand_over_ns)
         elif plan and plan.recipe:
-            hand_over_ns = min(plan.recipe.margin_ns // _OF_MARGIN, other_ns)
+            hand_over_ns = min(plan.recipe.margin_ns // _OF_MARGIN, hand_over_ns)
             hand_over_ns *= plan.miss < _NOTABLE_MISS
-        if plan and (plan.spread_ns or plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4):
+        if plan and not is_short and plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4:
             hand_over_ns = other_ns = -1  # The delays decide such an order's chance.
-        pool = earlier.pool if earlier else PooledHandOver(job.delays)
         # With so much time to spare, shorter delays would gain nothing.
         less = _AMPLE_LEEWAYS if worth >= FAIR and chance >= MOST_CONFIDENT else 1
-        suited = [
+        hand_over, other, overstay = [
             range(ns - less * leeway_ns, ns + leeway_ns + 1)
             for ns, leeway_ns in (
-                (_hand_over_ns(job.delays), hand_over_ns),
-                (_other_ns(job.delays), other_ns),
-                (job.delays.overstay.slow_ns, other_ns),
+                (_hand_over_ns(delays), hand_over_ns),
+                (_other_ns(delays), other_ns),
+                (delays.overstay.slow_ns, overstay_ns),
             )
         ]
-        return _Shape(job.delays, refusal, pool, worth, is_warm, *suited)
+        ample = _ample(plan, job) if plan and worth == EASY and not is_short else (0, 0)
+        return _Shape(delays, refusal, worth, is_warm, hand_over, other, overstay, *ample)
+
+
+def _ample(plan: Plan, job: Job) -> tuple[int, int]:
+    """The slowest hand-over and other delays that leave an idle link's chance at its highest."""
+    terms, delays = job.terms, job.delays
+    more_ns = min(terms.deadline_ns // _OF_AMPLE_DEADLINE, _MOST_AMPLE_NS)
+    chance = explanations.alone(plan, terms, is_warm=False, late_ns=3 * more_ns)
+    is_plain = terms.start_ms is None and terms.pairs <= plan.source.qubits
+    if not (plan.recipe and is_plain and chance >= MOST_CONFIDENT):
+        return 0, 0
+    hand_over_ns = _hand_over_ns(delays) + min(plan.recipe.margin_ns // _OF_MARGIN, more_ns // 2)
+    return hand_over_ns, _other_ns(delays) + delays.overstay.slow_ns + more_ns
 
 
 def _hand_over_ns(delays: Delays) -> int:
@@ -110,4 +140,7 @@ def _hand_over_ns(delays: Delays) -> int:
 
 
 def _other_ns(delays: Delays) -> int:
-    return delays.sync.slow_ns + delays.saving.slow_ns + delays.peer_ns + delays.queueing_ns
+    steps_ns = delays.opening.slow_ns + delays.closing.slow_ns
+    return steps_ns or (
+        delays.sync.slow_ns + delays.saving.slow_ns + delays.peer_ns + delays.queueing_ns
+    )

@@ -22,6 +22,9 @@ from entlink.wire.station_messages import Herald
 
 _MOST_SHORTFALL_NS = 10 * MS
 """Any more of a hand-over's time is better kept for a process that stalls."""
+_BRIEF_LIFE_NS, _FRESH_CLOCK_NS = 20 * MS, 100 * MS
+"""Doubt about the link's clock grows by 0.4 ms a second, and comes out of a pair's life. So where
+that is brief, the device is asked for the time this often."""
 
 
 class _UnkeptHerald(NamedTuple):
@@ -55,6 +58,8 @@ class Heralds:
         return Delay(coarse(usual_ns), coarse(1.5 * usual_ns))
 
     def keep(self, herald: Herald, terms: Terms, recipe: Recipe, now: int) -> None:
+        if recipe.life_ns < _BRIEF_LIFE_NS and now - self._device.heard_at > _FRESH_CLOCK_NS:
+            self._device.probe()
         shortfall_ns, wait_ns = shortfall_ns_of(terms, herald.lasts_until - herald.limit), 0
         if shortfall_ns:
             left_ns = min(self._clock.local_before(herald.limit) - now, HANDOVER_LIMIT_NS)

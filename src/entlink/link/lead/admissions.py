@@ -14,7 +14,6 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
-from entlink.link.lead.track_record import TrackRecord
 from entlink.link.line import LONGEST_WAIT_NS, last_call
 from entlink.link.order import LinkOrder
 from entlink.model.brevity import is_brief
@@ -50,8 +49,8 @@ class Admissions:
         self._end = end
         self._epochs = epochs
         self._backlogs = Backlogs(end.book)
-        self._track_record = TrackRecord()
         self._expire, self._advance = expire, advance
+        self._track_record = self.reservations.track_record
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, Request] = {}
         self._unjudged: dict[str, tuple[Request, int, int]] = {}  # each with its wait's two ends
@@ -334,6 +333,8 @@ class Admissions:
         ticket = request.ticket
         if quote.cause and (quote.cause in FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
+            if request.holder is not None and job.delays.sync.usual_ns:
+                self._end.tickets.use(request, 0, now)  # A book may let the client's next one in.
         if job.steps:
             self._put_off(request, job, now)
         elif job.search:
@@ -362,13 +363,16 @@ class Admissions:
         end.applications.answered(ticket.name, quote, now)
 
     def _job(self, ticket: Ticket, deadline: int, now: int, stands_for: int = 1) -> Job:
-        delays = self.timings.delays(ticket, now, has_ticket=self._end.tickets.covers(ticket))
+        has_ticket = self._end.tickets.covers(ticket)
+        delays = self.timings.delays(ticket, now, has_ticket=has_ticket)
         terms = limits.to_judge(ticket.terms)
         placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
         late_ns = self._end.clock.at_least(now) - placed
         flow = flow_of(ticket.name)
         came = late_ns, stands_for, self._end.clock.at_most(now) if terms.periods else -NEVER
         job = Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, *came)
+        if has_ticket and self.policy.queue.entries:
+            job.spared_ns = sum(self.timings.sync)
         if terms.start_ms is None:
             return job
         return job.timed(ticket.name, placed + starts.start_ns(self.policy.link, terms))

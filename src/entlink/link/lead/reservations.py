@@ -16,6 +16,7 @@ from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.timing import Timings
+from entlink.link.lead.track_record import TrackRecord
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Reason
@@ -49,6 +50,7 @@ class Reservations:
         self.policy = policies.create(end.host.policy, end.config.calibration, end.host.reserve)
         self.timings = Timings(end)
         self.short_orders = self.timings.short_orders
+        self.track_record = TrackRecord()
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -195,8 +197,10 @@ class Reservations:
         self._awaited.discard(order)
         if job := self.jobs.pop(order.name, None):
             link_now = self._end.clock.at_least(now)
-            if self.short_orders.trials:
-                self.short_orders.left(order.name, last, last.bound_at if last else link_now, now)
+            if not (was_answered := last is not None or self._end.replica.is_shared(order)):
+                self.track_record.excuse(order.record, link_now)
+            if order.name in self.short_orders.trials:
+                self.short_orders.left(order.name, last, was_answered, link_now, now)
             self._guarded(order, now, self.policy.remove, job, link_now)
             self._watch_the_lines()
             self._left(now)

@@ -151,20 +151,22 @@ class ShortOrders:
         is_stocked = needs_ns < max(entry.job.delays.opening.spread_ns, MS / 2)
         self.trials[name] = _Trial(entry, None if entry.ungranted else at, is_stocked)
 
-    def left(self, name: str, herald: Herald | None, at: int, now: int) -> None:
+    def left(self, name: str, herald: Herald | None, was_answered: bool, at: int, now: int) -> None:
         """The order has had its last pairs, or has left the queue without them.
 
-        Then its opening shows only if luck with photons cannot be to blame.
+        Then its opening shows only if luck with photons cannot be to blame. An order that a cut or
+        a stall left unanswered was told no chance, and must not shut out those that come after.
         """
-        if (trial := self.trials.get(name)) is None or trial.bound_at:
+        if (trial := self.trials[name]).bound_at:
             return
         entry, delays = trial.entry, trial.entry.job.delays
         if herald:
-            trial.bound_at, armed_at = at, at - herald.queued_ns
+            trial.bound_at, armed_at = herald.bound_at, herald.bound_at - herald.queued_ns
         else:
             armed_at = min(at, entry.expires + entry.plan.closing_spread_ns)
             del self.trials[name]
-        if trial.granted_at is not None and (herald or (trial.is_stocked and at >= entry.expires)):
+        was_late = was_answered and trial.is_stocked and at >= entry.expires
+        if trial.granted_at is not None and (herald or was_late):
             took = armed_at - trial.granted_at, _opening_ns(delays), delays.opening
             self._opening(delays).add(*took, now, is_over=bool(herald))
 

@@ -16,6 +16,7 @@ from entlink.model.delays import (
     Lag,
     RoundTrips,
     coarse,
+    one_way,
     pooled,
     slower,
 )
@@ -32,8 +33,11 @@ _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _SURVEY_NS = 24 * MS
 """Probes replace all of a channel's samples in this time."""
-_SURELY_ALIVE_NS = 250 * MS
+_SHORT_CUT_NS, _SURELY_ALIVE_NS = 100 * MS, 250 * MS
 _WAITS_PER_SYNC = 8
+_TIMED_BY_SYNCS = 24
+"""Until a disk has had so many, short orders get a wider guess for it."""
+_TRIP_STEP_NS = MS // 16
 _AFTER_A_REFUSAL_NS = 6 * MS
 """Probes wait so long, or they would count the work of the refusal itself as a delay."""
 FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
@@ -63,6 +67,10 @@ class Timings:
             if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
                 self._end.alarms.setdefault((self._retime_channels, None), now)
 
+    @property
+    def sync(self) -> Delay:
+        return slower(self._end.host.load.syncs.delay, self._follower.sync)
+
     def is_due_to_cpu(self, cause: Cause | None, now: int) -> bool:
         """Waits for a CPU make every delay long, but a sync only by a few of its own end's."""
         load, ration = self._end.host.load, self._end.ration
@@ -79,7 +87,7 @@ class Timings:
         self, ticket: Ticket, now: int, *, with_stalls: bool = True, has_ticket: bool = False
     ) -> Delays:
         """An order that `has_ticket` waits for no sync."""
-        end, load, follower = self._end, self._end.host.load, self._follower
+        end, follower = self._end, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
         device_ns = end.hardware.device.usual_rtt_ns
         if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
@@ -92,7 +100,7 @@ class Timings:
         else:
             # What the follower last said still counts, as far as its distance explains it.
             trip_ns = max(station_ns, device_ns, min(peer_ns, 2 * follower.heralds.slow_ns))
-            herald = Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns))
+            herald = self._guess_herald(trip_ns)
             herald = slower(herald, follower.heralds) if is_recent else herald
         if herald.slow_ns > _SPELL_NS:
             herald = self._without_a_cut(herald, now)
@@ -112,7 +120,7 @@ class Timings:
             pooled(slower(own.taking, far.taking), strain.delay_ns),
             pooled(slower(own.overstay, far.overstay), 2 * strain.delay_ns),
             coarse(peer_ns),
-            _NONE if has_ticket else slower(load.syncs.delay, follower.sync),
+            _NONE if has_ticket else self.sync,
             queueing_ns,
             self._grace_ns,
             bool(is_stalling or strain.gap_ns),
@@ -133,6 +141,10 @@ class Timings:
         # An order needs their answers anyway, and a group's quotes must keep in step with its legs.
         if request.holder is None and terms.round is None:
             in_doubt |= now - min(peer.heard_at, station.heard_at) > _SURELY_ALIVE_NS
+        if _SPELL_NS < (silent_ns := now - station.silent_since) < _SHORT_CUT_NS:
+            in_doubt |= (
+                terms.deadline_ns < 4 * silent_ns
+            )  # Only a probe shows at once that it is over.
         if terms.periods and (terms.start_ms is None or terms.start_ns > SECOND):
             in_doubt |= self._is_surveying(min(peer.heard_at, station.heard_at), now)
         if in_doubt:
@@ -155,6 +167,13 @@ class Timings:
             self._end.alarms[self._probe, tuple(sorted(self._refused))] = now + _AFTER_A_REFUSAL_NS
             self._refused.clear()
 
+    def _guess_herald(self, trip_ns: int) -> Delay:
+        """A short trip is all software. Of a long one, only its own samples show how much is."""
+        if trip_ns < MS or len(trips := array("q", self._end.hardware.station.round_trips)) < 5:
+            return one_way(trip_ns := coarse(trip_ns), trip_ns)
+        varying_ns = coarse(2 * (max(trips) - min(trips)))
+        return one_way(trip_ns - trip_ns % _TRIP_STEP_NS, varying_ns)
+
     def _without_a_cut(self, herald: Delay, now: int) -> Delay:
         """A quiet link's late heralds are put down to a cut, if no round trip has been slow."""
         end = self._end
@@ -162,7 +181,7 @@ class Timings:
             return herald
         trips = array("q", b"".join([channel.round_trips for channel in end.channels]))
         trip_ns = max(trips, default=NEVER)
-        return Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)) if trip_ns < _SPELL_NS else herald
+        return self._guess_herald(trip_ns) if trip_ns < _SPELL_NS else herald
 
     def _probe(self, apps: tuple[tuple[str, str], ...], now: int) -> None:
         self._end.hardware.station.probe()
@@ -224,9 +243,12 @@ class Timings:
 def doubt_delays(end: End, now: int) -> None:
     """Orders are refused for their delays, so none will show that heralds or syncs are quicker."""
     end.herald_delays.doubt(now)
-    syncs = end.host.load.syncs
-    if syncs.delay.slow_ns > SOUND_SYNC_NS and now - syncs.at > RETIME_EVERY_NS // 2:
-        end.host.log.hurry()
+    log, syncs = end.host.log, end.host.load.syncs
+    if log.syncs < _TIMED_BY_SYNCS and not (log.is_writing or log.trouble):
+        log.hurry()
+        end.alarms[doubt_delays, end] = now + 2 * _AFTER_A_REFUSAL_NS
+    elif syncs.delay.slow_ns > SOUND_SYNC_NS and now - syncs.at > RETIME_EVERY_NS // 2:
+        log.hurry()
 
 
 @lru_cache(maxsize=32)

@@ -43,12 +43,16 @@ class TrackRecord:
         self._debts = Recent[tuple[str, str], _Debt](_REMEMBERED)
         self._counted = Recent[int, None](_REMEMBERED)  # by the stamp of their admission
 
+    def excuse(self, record: Record, now: int) -> None:
+        """An order that a cut or a stall has left unanswered was told no chance."""
+        self._counted.put(record.opened, None, now)
+        self._counted.forget_before(now - _MEMORY_NS)
+
     def failed(self, record: Record, now: int, *, by_the_link: bool) -> None:
         """Count a failure once. If an application's own lateness caused it, it stops no orders."""
         if record.opened in self._counted:
             return
-        self._counted.put(record.opened, None, now)
-        self._counted.forget_before(now - _MEMORY_NS)
+        self.excuse(record, now)
         key = applications_of(record.ticket)
         debt = self._debts.get(key) or _Debt()
         if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
