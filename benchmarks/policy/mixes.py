@@ -19,7 +19,8 @@ from entlink.lab.virtual.timing import as_measured
 from entlink.model.delays import Delays
 from entlink.model.orders import Terms
 from entlink.policy.explanations import alone
-from entlink.policy.plans import BARE, plan_for
+from entlink.policy.margins import BARE
+from entlink.policy.plans import plan_for
 
 ORDERS = 1500
 POLICIES = "entlink", "short-queue"

@@ -5,7 +5,8 @@ import pytest
 from entlink.model.delays import Delay, Delays
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from entlink.policy.plans import EASY, FAIR, plan_for
+from entlink.policy.margins import EASY, FAIR
+from entlink.policy.plans import plan_for
 from tests.support.virtual import link
 
 QUICK = Delays(herald=Delay(300 * US, 400 * US), taking=Delay(200 * US, 300 * US))

@@ -9,7 +9,8 @@ from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.delays import Delay, Delays
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from entlink.policy.plans import EASY, plan_for
+from entlink.policy.margins import EASY
+from entlink.policy.plans import plan_for
 from tests.support.disks import ENDS
 from tests.support.virtual import ONE_PAIR, audited, delivered, key, link, run_to_end
 

@@ -9,7 +9,7 @@ from entlink.link.tickets import issuer
 from entlink.link.tickets.notes import TicketNotes
 from entlink.model.tickets import BOOK_TICKETS, TICKET_PAIRS
 from entlink.model.time import MS
-from entlink.policy.plans import GRANT_PAIRS
+from entlink.policy.margins import GRANT_PAIRS
 from entlink.wire.records import TicketBook
 from tests.support.ledgers import checkpoint
 from tests.support.tickets import (

@@ -24,18 +24,8 @@ from entlink.policy.entries import Change, Entry, Judgement
 from entlink.policy.holding import costs_of_holds, takes_reserved_qubits, takes_the_reserve
 from entlink.policy.job import Job
 from entlink.policy.lobby import Wait, last_chance
-from entlink.policy.plans import (
-    BARE,
-    CALM_LOAD,
-    EASY,
-    MOST_CONFIDENT,
-    NARROW,
-    NEWCOMER_WAITS_NS,
-    TIGHT,
-    Plan,
-    plan_for,
-    worth_at,
-)
+from entlink.policy.margins import BARE, CALM_LOAD, EASY, MOST_CONFIDENT, NARROW, TIGHT, worth_at
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, plan_for
 from entlink.policy.room import (
     blame_timed_sets,
     leaves_gaps,
@@ -48,6 +38,7 @@ from entlink.policy.room import (
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
 from entlink.policy.shares import Flow, Shares, has_place
+from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
 
 PLACES = 128
@@ -426,13 +417,13 @@ class Admission(Schedule):
             if now + own_ns < rank < job.deadline and job.starts is None:
                 entry = queue.forecast(job, plan, rank, kept, now)
                 if (
-                    changes := queue.passing(entry, keep, self._shares.is_light(flow), now)
+                    changes := passing(queue, entry, keep, self._shares.is_light(flow), now)
                 ) is not None:
                     return entry, changes
         entry = queue.forecast(job, plan, job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
-        changes = queue.passing(entry, keep, self._shares.is_light(flow), now)
+        changes = passing(queue, entry, keep, self._shares.is_light(flow), now)
         if changes is None:
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
         return entry, changes

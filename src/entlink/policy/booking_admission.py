@@ -14,7 +14,8 @@ from entlink.policy.bookings import ROUND_NS, BookingLine
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
-from entlink.policy.plans import MOST_CONFIDENT, TIGHT, Plan
+from entlink.policy.margins import MOST_CONFIDENT, TIGHT
+from entlink.policy.plans import Plan
 from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work

@@ -14,17 +14,8 @@ from entlink.model.time import MS, SECOND
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import NOTHING, quantile
 from entlink.policy.job import Job
-from entlink.policy.plans import (
-    BARE,
-    EASY,
-    MOST_CONFIDENT,
-    NARROW,
-    NEWCOMER_WAITS_NS,
-    TIGHT,
-    Plan,
-    plan_for,
-    rationed,
-)
+from entlink.policy.margins import BARE, EASY, MOST_CONFIDENT, NARROW, TIGHT
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, plan_for, rationed
 from entlink.policy.reserve import LENT_NS, least_deadline_ns
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many, ration

@@ -16,7 +16,8 @@ from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import Cumulants
-from entlink.policy.plans import EASY, GRANT_PAIRS, MOST_CONFIDENT, TIGHT, Plan, plan_for
+from entlink.policy.margins import EASY, GRANT_PAIRS, MOST_CONFIDENT, TIGHT
+from entlink.policy.plans import Plan, plan_for
 from entlink.policy.service import Holds, Work
 
 LEEWAY = 0.25

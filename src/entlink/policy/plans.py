@@ -1,8 +1,4 @@
-"""How to serve an order of one shape, given the delays that have been measured.
-
-A margin of life is kept for the hand-over. A wide one makes a set slower to gather, and a narrow
-one lets more hand-overs come too late. The margin is where the two costs balance.
-"""
+"""How to serve an order of one shape, given the delays that have been measured."""
 
 import math
 from copy import copy
@@ -13,13 +9,27 @@ from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
 from entlink.model.brevity import is_brief
-from entlink.model.delays import Delays, coarse
+from entlink.model.delays import Delays
 from entlink.model.orders import Terms
 from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
-from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import FOREVER, NOTHING, Cumulants, plus, risk, stages
-from entlink.policy.hand_over import HandOver
+from entlink.model.time import MS, SECOND
+from entlink.policy.duration import FOREVER, NOTHING, Cumulants, plus, risk
+from entlink.policy.margins import (
+    EASY,
+    GRANT_PAIRS,
+    MOST_CONFIDENT,
+    TIGHT,
+    HandOver,
+    filling,
+    kept_ns,
+    life_to_use,
+    margin,
+    portions,
+    slow_filling_ns,
+    staggered_ns,
+    testable_ns,
+)
 from entlink.policy.measured_waits import measured_waits
 from entlink.policy.service import (
     Emitters,
@@ -34,38 +44,17 @@ from entlink.policy.service import (
 )
 from entlink.policy.tuning import fastest
 
-BARE, SCANT, TIGHT, FAIR, EASY = 2, 5, 30, 200, 2000
-"""How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
-not get in at all, on a full link, to an order that is short of time, and on a busy or calm link."""
-NARROW = TIGHT, SCANT, BARE
-"""An order's own chance is highest at one of these. Where pairs are scarce, it falls off fast."""
-CALM_LOAD = 0.35
-MOST_CONFIDENT = 0.999
-"""No chance is stated as higher. What a forecast does not need of the rest is its allowance."""
-GRANT_PAIRS = 256
-"""A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
 """On a calm link or a full machine, one-by-one pairs wait this long to share a herald."""
 _HERALD_GAP_NS, _WORTH_SHARING = 3 * MS, 4
 """On any link they wait this long, if so many come meanwhile. A herald for each would swamp it."""
-LONGEST_LIFE_NS = 60 * SECOND
-FRESH_DECAYS = 1 / 8
-"""Pairs are not used past this part of the decay time, unless the order needs them to be."""
-FILLINGS = 30
-"""Pairs are not kept longer than so many fillings of the memory, as a full one is not tested."""
-FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
-"""A slower link keeps pairs for the longer of these, so that a fall in its rate shows in 2 s."""
 NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
-_BEFORE_STALE = 0.8
-"""Pairs that are to keep a memory warm last at most this part of the time until they are stale."""
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
 _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
-_STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
-"""Stalls are too rare to show in a link's delays. A set takes up to this risk to outlast one."""
-_SELDOM, _NEGLIGIBLE = 0.02, 1e-4
+_NEGLIGIBLE = 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -204,7 +193,7 @@ class Plan:
         cutoff_ns, stale_ns = self.recipe.cutoff_ns, self.recipe.margin_ns + self.recipe.grace_ns
         if self.source.rate * cutoff_ns < 4 or not 1 < (warm_ns + stale_ns) / cutoff_ns < 4:
             return 0.0
-        if stale_ns <= _staggered_ns(self.source, self.pairs):
+        if stale_ns <= staggered_ns(self.source, self.pairs):
             return 0.0
         return stale_ns * ((warm_ns + stale_ns) % cutoff_ns < stale_ns + self.alone.time[0])
 
@@ -234,10 +223,6 @@ class Plan:
         mean, variance, third = work.time
         mean += (pairs - 1) // self.grant * self.regrant_ns
         return work._replace(time=(mean, variance + self.unevenness, third))
-
-
-def worth_at(load: float) -> int:
-    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else SCANT
 
 
 @lru_cache(maxsize=256)
@@ -344,46 +329,10 @@ def _plan(
     arming_ns, closing_ns, spread_of_steps_ns = _steps(link, terms, delays, hand_over)
     # The lead arms once it hears of the follower's sync. A set is gathering by then.
     opening_ns = arming_ns + (link.herald_delay_ns - delays.peer_ns // 2) * is_set
-    at_once = terms.pairs if is_set else 1
-    batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
-    life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
+    at_once, batch, grant = portions(source, terms)
+    life_ns = life_to_use(link, source, terms, at_once, hand_over, worth)
     spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
-    held_ns = kept_ns(terms, delays)
-    mean_ns, slowing, near_end = _cost_of_margin(source, at_once, life_ns)
-    slowing /= mean_ns + held_ns * at_once / link.qubits
-    margin_ns = hand_over.exceeded_by(max(slowing / near_end, 1 / at_once) / worth)
-    if worth > BARE:
-        margin_ns = max(
-            margin_ns,
-            hand_over.with_excess((1 - min(terms.confidence, MOST_CONFIDENT)) / 2 / near_end),
-        )
-    # Halves from under an earlier cut-off can be near their end, however long this one is.
-    margin_ns = max(margin_ns, min(hand_over.exceeded_by(max(1 / worth, 1e-3)), life_ns / 50))
-    if worth == EASY:  # Now and then a process stalls for far longer.
-        margin_ns = max(margin_ns, _margin_for_stalls(source, terms, life_ns))
-    if worth > BARE:  # Life that gathering does not need goes to delays that pings have not shown.
-        ample_ns = 8 * max(hand_over.slow_ns, MS)
-        unneeded_ns = life_ns - _slow_filling_ns(source, batch) - ample_ns
-        margin_ns = max(
-            margin_ns, min(ample_ns, unneeded_ns, life_ns / (2 if worth == EASY else 8))
-        )
-    grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
-    grant = terms.pairs if is_set else grant
-    grants = math.ceil(terms.pairs / grant)
-    if grants > 1:  # Pairs grow old in each pause, and so long an order can do without those.
-        margin_ns = max(margin_ns, life_ns / 2)
-    # However wide the margin, the station must have time to gather the pairs and to see them.
-    seeing_ns = min(delays.herald.slow_ns, MS // 4 + 2 * delays.herald.spread_ns)
-    seeing_ns = life_ns if delays.is_cpu_short else seeing_ns
-    window_ns = link.herald_delay_ns + max(int(_filling(source, at_once)[0]), seeing_ns)
-    needed_ns = min(int(hand_over.exceeded_by(_SELDOM)), life_ns - seeing_ns - link.herald_delay_ns)
-    most_ns = min(max(life_ns // 2, life_ns - window_ns, needed_ns), HANDOVER_LIMIT_NS)
-    margin_ns = min(hand_over.usual_ns + coarse(margin_ns - hand_over.usual_ns), most_ns)
-    staggered_ns = _staggered_ns(source, at_once) - delays.grace_ns
-    if delays.opening.usual_ns and margin_ns > staggered_ns > hand_over.exceeded_by(
-        _RISK_FOR_STALLS
-    ):
-        margin_ns = staggered_ns  # A short order is thus spared the emptying of the memory.
+    margin_ns, near_end = margin(link, source, terms, delays, worth, life_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
     spare_ns = life_ns - int(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs))
     is_batched = worth > TIGHT or delays.is_cpu_short
@@ -395,12 +344,12 @@ def _plan(
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
     if terms.use_within_ms and not rise:
         plain = replace(terms, use_within_ms=None)
-        longer_ns = _life_to_use(link, source, plain, at_once, hand_over, worth) - life_ns
+        longer_ns = life_to_use(link, source, plain, at_once, hand_over, worth) - life_ns
         grace_ns += longer_ns * (longer_ns < life_ns / 4)
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
-    filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
-    keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
-    keeps_warm &= life_ns <= _testable_ns(source)
+    law = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
+    keeps_warm = law.left(0, math.inf)[0] < 1.5 * law.left()[0]
+    keeps_warm &= life_ns <= testable_ns(source)
     # A link that vouches for nothing needs all of its qubits for test pairs.
     keeps_warm &= link.fidelity > 1 - MAX_LOSS
     if (cutoff_ns := life_ns + grace_ns) > link.decay_ms * MS * STALE_DECAYS:
@@ -408,15 +357,15 @@ def _plan(
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     # Halves that are too old to be bound keep their qubits for the margin, and can fill the memory.
-    refill_ns = _slow_filling_ns(source, at_once) + 4 / source.rate_beside(0) + delays.peer_ns
+    refill_ns = slow_filling_ns(source, at_once) + 4 / source.rate_beside(0) + delays.peer_ns
     left_ns = terms.deadline_ns - arming_ns - closing_ns
     is_blocked = refill_ns < min(margin_ns, left_ns) and left_ns < 2 * margin_ns + refill_ns
-    is_blocked &= margin_ns > staggered_ns
+    is_blocked &= margin_ns + delays.grace_ns > staggered_ns(source, at_once)
     if terms.fresh or is_blocked:  # It begins once the station has had the devices emptied.
         recipe, opening_ns = replace(recipe, empties=True), arming_ns + delays.herald.usual_ns
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     # That counts sets near their end. If a life is few hand-overs long, a usual set is at risk too.
-    age_ns = min(_filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))
+    age_ns = min(filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
@@ -425,8 +374,8 @@ def _plan(
         terms.pairs,
         recipe,
         is_set,
-        min(miss * grants + late * heralds, 1.0),
-        held_ns,
+        min(miss * math.ceil(terms.pairs / grant) + late * heralds, 1.0),
+        kept_ns(terms, delays),
         opening_ns,
         closing_ns,
         grant,
@@ -457,17 +406,6 @@ def _steps(
     return arming_ns, hand_over.slow_ns + hop_ns + delays.answer_ns + link.herald_delay_ns, 0.0
 
 
-@lru_cache(maxsize=256)
-def _margin_for_stalls(source: Emitters, terms: Terms, life_ns: int) -> float:
-    """A plain set outlasts a usual stall, if it then still meets its deadline easily."""
-    narrow_ns, wide_ns = life_ns / 16, min(life_ns // 5, _STALL_NS)
-    is_plain = terms.together and terms.start_ms is None and not (terms.periods or source.rise)
-    if wide_ns <= narrow_ns or not is_plain:
-        return narrow_ns
-    late = gathering(source, 0, terms.pairs, life_ns - wide_ns, life_ns).risk(terms.deadline_ns)
-    return wide_ns if late < min(_RISK_FOR_STALLS, (1 - terms.confidence) / 25) else narrow_ns
-
-
 def least_patience_ns(source: Emitters) -> int:
     """How long lone pairs wait for each other even where qubits or time are short."""
     return _HERALD_GAP_NS * (source.rate_beside(0) * _HERALD_GAP_NS >= _WORTH_SHARING)
@@ -477,77 +415,3 @@ def _heralds(source: Emitters, pairs: int, batch: int, patience_ns: int) -> floa
     """About how many heralds bring so many lone pairs, if half of the memory is free for them."""
     each = min(1 + source.rate_beside(source.qubits / 2) * patience_ns, batch)
     return max(pairs / each, 1)
-
-
-def kept_ns(terms: Terms, delays: Delays) -> int:
-    """A qubit waits for the slower end, and the means themselves are unsure."""
-    spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
-    return terms.hold_ns + delays.overstay.usual_ns + 2 * delays.herald.usual_ns + spread_ns
-
-
-def _life_to_use(
-    link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
-) -> int:
-    slow_ns = max(hand_over.slow_ns, MS)
-    least_ns, testable_ns = _slow_filling_ns(source, at_once) + 16 * slow_ns, _testable_ns(source)
-    if worth == EASY:  # A calm link has time to let some pairs expire.
-        needed_ns = power_of_two(least_ns)
-    else:
-        needed_ns = power_of_two(8 * _filling(source, at_once)[0] + 40 * slow_ns)
-    for warm_ns in testable_ns, link.decay_ms * MS * STALE_DECAYS * _BEFORE_STALE:
-        if least_ns <= warm_ns < needed_ns and _warmth_helps(source, at_once, int(warm_ns)):
-            needed_ns = int(warm_ns)  # A longer life would cost the warm memory.
-    fresh_ns = min(link.decay_ms * MS * FRESH_DECAYS, testable_ns)
-    enough_ns = min(max(int(fresh_ns), needed_ns), LONGEST_LIFE_NS)
-    life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
-    return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
-
-
-@lru_cache(maxsize=256)
-def _filling(source: Emitters, pairs: int) -> Cumulants:
-    """The time from a set's first pair to its last, if none expires."""
-    return stages([source.rate_beside(taken) for taken in range(1, pairs)])
-
-
-def _staggered_ns(source: Emitters, pairs: int) -> int:
-    """After an empty memory's first pair, ample pairs for a set come at least so much later.
-
-    So with no wider a margin, even a memory that filled in one burst always has a fresh set.
-    """
-    return int(_filling(source, source.qubits - 2 * pairs - 4)[0])
-
-
-def _slow_filling_ns(source: Emitters, pairs: int) -> float:
-    mean_ns, variance, _ = _filling(source, pairs)
-    return mean_ns + 4 * math.sqrt(variance)
-
-
-def _warmth_helps(source: Emitters, pairs: int, life_ns: int) -> bool:
-    """A set that needs most of the memory comes more surely from an empty one than a warm one."""
-    if_empty_ns = _slow_filling_ns(source, pairs) + 4 / source.rate_beside(0)
-    return gathering(source, 0, pairs, life_ns, life_ns).risk(if_empty_ns, 0, math.inf) < 0.002
-
-
-@lru_cache(maxsize=256)
-def _testable_ns(source: Emitters) -> float:
-    filling_ns = source.qubits / source.rate_beside(0)
-    return min(FILLINGS * filling_ns, max(FEW_FILLINGS * filling_ns, WATCHFUL_NS))
-
-
-@lru_cache(maxsize=256)
-def _cost_of_margin(source: Emitters, pairs: int, life_ns: int) -> tuple[float, float, float]:
-    """A set's mean time. Then, for each nanosecond of margin: how much longer the set takes, and
-    the chance that its oldest pair would be in there.
-
-    Of a set that was hard to gather, the oldest of k is near its end k times as often as one is.
-    In a warm memory it is so whenever the margin decides whether a set is ready.
-    """
-    step_ns, ever = max(life_ns // 16, 1), math.inf
-    full, short = (gathering(source, 0, pairs, life_ns - cut, life_ns) for cut in (0, step_ns))
-    cold = (pairs - 1) * short.risk(life_ns - step_ns) / life_ns
-    warm = (short.risk(0, 0, ever) - full.risk(0, 0, ever)) / step_ns
-    if source.rise:  # Each round leaves a set that waits until its end.
-        warm = 1 / full.left()[0]
-    slower_ns = max(short.left(0, idle)[0] - full.left(0, idle)[0] for idle in (0, ever))
-    near_end = max(cold, warm, 1e-9 / life_ns)
-    return full.left()[0], slower_ns / step_ns, near_end

@@ -7,11 +7,11 @@ from contextlib import contextmanager
 from operator import attrgetter
 
 from entlink.model.slot import Warmth
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER
 from entlink.policy import starts
 from entlink.policy.bookings import Bookings
 from entlink.policy.duration import NOTHING, Cumulants, plus, risk
-from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
+from entlink.policy.entries import Change, Entry, Risk
 from entlink.policy.held import HeldQubits
 from entlink.policy.interruptions import Interruptions, shares_halves, waste_to_measuring
 from entlink.policy.job import Job
@@ -24,8 +24,6 @@ _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.k
 _PLAN = attrgetter("plan")
 BEFORE_THE_TURNS = -NEVER
 """The rank of a job that goes before the standing orders too."""
-_BURST_NS = 4 * SECOND
-"""Newcomers can use so much of a long job's reserve ahead of its time."""
 
 
 class Queue:
@@ -80,14 +78,14 @@ class Queue:
                 starts.retime(entries, now)
         times = list(map(_TIME, entries))
         if now < held.late_until:
-            times += [self._lateness(entry, now) for entry in entries]
+            times += [self.lateness(entry, now) for entry in entries]
             times += [held.lateness(h.flow, h.count, h.kept_ns, now) for h in held.unsure(now)]
         if len(times) < 2:
             return times[0] if times else NOTHING
         mean, variance, third = map(sum, zip(*times, strict=True))
         return mean, variance, third
 
-    def _lateness(self, entry: Entry, now: int) -> Cumulants:
+    def lateness(self, entry: Entry, now: int) -> Cumulants:
         pairs = entry.job.remaining * bool(entry.plan.recipe)
         return self.held.lateness(entry.job.flow, pairs, entry.plan.kept_ns, now)
 
@@ -267,63 +265,7 @@ class Queue:
             chance = min(made, 1)
         return until, first.rank, chance, [(until + plan.kept_ns, granted)]
 
-    def passing(self, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
-        """What going first costs each job behind the new one. None if one cannot afford it.
-
-        The part `keep` of the time before each long one must stay free. But the order of a flow
-        that `is_light` can use a job's reserve, however that job is faring.
-        """
-        entries, position = self.entries, self.position_of(new.rank)
-        if position == len(entries):
-            return []
-        if self.timed:
-            self.ahead(len(entries), now)
-        before = self.ahead(position, now)
-        after, changes, ago, standing = plus(before, new.time), [], 0.0, self.standing
-        if now < self.held.late_until:
-            after = plus(after, self._lateness(new, now))
-        if new.plan.recipe and not entries[position].plan.recipe:
-            after = plus(after, (self._pause_ns(new.plan, before[0], now), 0, 0))
-        risks: tuple[Risk, Risk] = risk, risk
-        if standing.bookings:
-            risks = self.risk_rule(now), self.risk_rule(now, new.plan)
-        claims = self.claims(now, new.plan)
-        for behind, entry in enumerate(entries[position:], position):
-            old = entry.time if behind else self._needs_of_first(now)
-            work, time = entry.work, old
-            if is_begun := not behind and entry.plan.is_set:
-                time = max(old, work.time)  # The set may lose the halves that it has gathered.
-            leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
-            if leaves:  # The entry must also do without the new one's qubits.
-                work, more = beside(entry, self.holds(now + after[0], behind), leaves)
-                time = plus(time, more)
-            ago = ago + time[0] if leaves else NEVER
-            if entry.ungranted and not new.plan.recipe and entry.plan.outlasts_a_pause_of(new.plan):
-                # The entry's grant waits for the new one's stream, and each of them for a sync.
-                after = max(after[0], 2 * entry.plan.arming_ns), after[1], after[2]
-            before, after = plus(before, old), plus(after, time)
-            limit, claim = entry.expires - now, claims[behind]
-            is_long, added = limit > NEWCOMER_WAITS_NS, None
-            most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
-            if entry.job.starts is not None:
-                if (added := starts.cost_of_passing(self, new, behind, now)) is None:
-                    return None
-            elif entry.in_a_gap:
-                added = starts.cost_in_a_gap(self, new, behind, claim, risks, now)
-            elif not (is_long and after[0] + claim[0] > most_ns):
-                ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
-                added = added_risk(entry, ends, risks, now)
-            kept_ns = entry.kept_ns
-            if added is None:
-                kept_ns = entry.reserve_ns(now) - (after[0] - before[0]) / standing.free
-                least_ns = entry.keep * (limit - NEWCOMER_WAITS_NS - _BURST_NS)
-                if not (is_light and kept_ns >= max(least_ns, 0)):
-                    return None
-            if added != 0 or leaves or is_begun:
-                changes.append(Change(entry, work, time, added or 0.0, kept_ns, entry.keep))
-        return changes
-
-    def _pause_ns(self, plan: Plan, waits: float, now: int) -> float:
+    def pause_ns(self, plan: Plan, waits: float, now: int) -> float:
         """The devices store from a grant until its last herald, and measure nothing meanwhile.
 
         Returns how much of that is not the job's own time, if it starts after `waits`.
@@ -516,10 +458,10 @@ class Queue:
 
     def _left_of_first(self, now: int) -> Cumulants:
         """The time until the first job in line has its pairs, or has failed."""
-        needs, limit = self._needs_of_first(now), self.entries[0].expires - now
+        needs, limit = self.needs_of_first(now), self.entries[0].expires - now
         return needs if needs[0] < limit else (max(limit, 0), 0, 0)
 
-    def _needs_of_first(self, now: int) -> Cumulants:
+    def needs_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]
         work, served = first.work, float(now - self.since) * (not first.job.is_suspended)
         if first.job.starts is not None:

@@ -6,7 +6,7 @@ from entlink.model.time import NEVER
 from entlink.policy import explanations, standing_admission
 from entlink.policy.admission import PLACES
 from entlink.policy.job import Job
-from entlink.policy.plans import TIGHT
+from entlink.policy.margins import TIGHT
 from entlink.policy.schedule import Schedule
 
 

@@ -12,10 +12,12 @@ from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Entry
 from entlink.policy.hoards import long_held
 from entlink.policy.job import Job
-from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, TIGHT, Plan
+from entlink.policy.margins import NARROW, TIGHT
+from entlink.policy.plans import BRIEF_HOLD_NS, Plan
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, holds_too_many
+from entlink.policy.squeezes import passing
 from entlink.policy.standing import Booking
 
 _WARMTH_GAINS = 3
@@ -208,6 +210,6 @@ def _fits(schedule: Schedule, shares: Shares, flow: Flow, holds: Holds, now: int
     example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
     entry = schedule.queue.forecast(example, plan, deadline, 0.0, now)
     entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
-    if schedule.queue.passing(entry, 0.0, shares.is_light(flow), now) is None:
+    if passing(schedule.queue, entry, 0.0, shares.is_light(flow), now) is None:
         entry = schedule.queue.forecast(example, plan, schedule.queue.last_rank, 0.0, now)
     return (1 - entry.risk) * (1 - plan.miss) >= last.terms.confidence

@@ -24,16 +24,9 @@ from entlink.policy.held import HeldQubits
 from entlink.policy.hoards import long_held, rationed_held, urgency
 from entlink.policy.job import Job
 from entlink.policy.lobby import Lobby
+from entlink.policy.margins import TIGHT, kept_ns
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
-from entlink.policy.plans import (
-    NEWCOMER_WAITS_NS,
-    TIGHT,
-    Plan,
-    kept_ns,
-    least_patience_ns,
-    plan_for,
-    rationed,
-)
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, least_patience_ns, plan_for, rationed
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.shares import allowed, own_and_others, ration

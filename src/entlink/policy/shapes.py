@@ -12,7 +12,8 @@ from entlink.model.orders import Quote, Terms
 from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.job import Job
-from entlink.policy.plans import EASY, FAIR, MOST_CONFIDENT, Plan
+from entlink.policy.margins import EASY, FAIR, MOST_CONFIDENT
+from entlink.policy.plans import Plan
 from entlink.policy.schedule import Schedule
 
 _REMEMBERED = 32

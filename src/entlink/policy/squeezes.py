@@ -1,15 +1,72 @@
-"""What the queued orders pay when a booking or a standing order takes more of the link."""
+"""What the queued orders pay when an order goes first, or a booking takes more of the link."""
 
+from entlink.model.time import NEVER, SECOND
 from entlink.policy import starts
-from entlink.policy.duration import Cumulants, plus
-from entlink.policy.entries import Change, Risk, added_risk
+from entlink.policy.duration import Cumulants, plus, risk
+from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
+from entlink.policy.plans import NEWCOMER_WAITS_NS
 from entlink.policy.queue import Queue
 from entlink.policy.standing import Booking
 
+_BURST_NS = 4 * SECOND
+"""Newcomers can use so much of a long job's reserve ahead of its time."""
 
-def interrupting(queue: Queue, new: Booking, now: int) -> list[Change] | None:
-    """What a new standing order costs each job. None if one cannot afford it."""
-    return squeezing(queue, queue.claims(now), 0.0, now, new)
+
+def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
+    """What going first costs each job behind the new one. None if one cannot afford it.
+
+    The part `keep` of the time before each long one must stay free. But the order of a flow
+    that `is_light` can use a job's reserve, however that job is faring.
+    """
+    entries, position = queue.entries, queue.position_of(new.rank)
+    if position == len(entries):
+        return []
+    if queue.timed:
+        queue.ahead(len(entries), now)
+    before = queue.ahead(position, now)
+    after, changes, ago, standing = plus(before, new.time), [], 0.0, queue.standing
+    if now < queue.held.late_until:
+        after = plus(after, queue.lateness(new, now))
+    if new.plan.recipe and not entries[position].plan.recipe:
+        after = plus(after, (queue.pause_ns(new.plan, before[0], now), 0, 0))
+    risks: tuple[Risk, Risk] = risk, risk
+    if standing.bookings:
+        risks = queue.risk_rule(now), queue.risk_rule(now, new.plan)
+    claims = queue.claims(now, new.plan)
+    for behind, entry in enumerate(entries[position:], position):
+        old = entry.time if behind else queue.needs_of_first(now)
+        work, time = entry.work, old
+        if is_begun := not behind and entry.plan.is_set:
+            time = max(old, work.time)  # The set may lose the halves that it has gathered.
+        leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
+        if leaves:  # The entry must also do without the new one's qubits.
+            work, more = beside(entry, queue.holds(now + after[0], behind), leaves)
+            time = plus(time, more)
+        ago = ago + time[0] if leaves else NEVER
+        if entry.ungranted and not new.plan.recipe and entry.plan.outlasts_a_pause_of(new.plan):
+            # The entry's grant waits for the new one's stream, and each of them for a sync.
+            after = max(after[0], 2 * entry.plan.arming_ns), after[1], after[2]
+        before, after = plus(before, old), plus(after, time)
+        limit, claim = entry.expires - now, claims[behind]
+        is_long, added = limit > NEWCOMER_WAITS_NS, None
+        most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
+        if entry.job.starts is not None:
+            if (added := starts.cost_of_passing(queue, new, behind, now)) is None:
+                return None
+        elif entry.in_a_gap:
+            added = starts.cost_in_a_gap(queue, new, behind, claim, risks, now)
+        elif not (is_long and after[0] + claim[0] > most_ns):
+            ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
+            added = added_risk(entry, ends, risks, now)
+        kept_ns = entry.kept_ns
+        if added is None:
+            kept_ns = entry.reserve_ns(now) - (after[0] - before[0]) / standing.free
+            least_ns = entry.keep * (limit - NEWCOMER_WAITS_NS - _BURST_NS)
+            if not (is_light and kept_ns >= max(least_ns, 0)):
+                return None
+        if added != 0 or leaves or is_begun:
+            changes.append(Change(entry, work, time, added or 0.0, kept_ns, entry.keep))
+    return changes
 
 
 def squeezing(

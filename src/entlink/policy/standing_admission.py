@@ -34,21 +34,14 @@ from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.job import Job
+from entlink.policy.margins import BARE, MOST_CONFIDENT, TIGHT
 from entlink.policy.periods import best_share, most_for, promise, rhythm_for
-from entlink.policy.plans import (
-    BARE,
-    BRIEF_HOLD_NS,
-    MOST_CONFIDENT,
-    NEWCOMER_WAITS_NS,
-    TIGHT,
-    Plan,
-    plan_for,
-)
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan, plan_for
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import Flow, has_place
-from entlink.policy.squeezes import interrupting
+from entlink.policy.squeezes import passing, squeezing
 from entlink.policy.standing import Booking, Trial
 
 PLACES = 128
@@ -135,7 +128,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         new.cadence = replace(soonest, starts=soonest.starts + wait_ms * MS)
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break
-        if (changes := interrupting(queue, new, now)) is not None:
+        if (changes := squeezing(queue, queue.claims(now), 0.0, now, new)) is not None:
             return StandingRuling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
     return refuse(schedule, job, share, cause, now)
@@ -167,7 +160,7 @@ def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None
         return None
     entry = queue.forecast(job, plan, BEFORE_THE_TURNS, 0.0, now)
     chance = min((1 - entry.risk) * (1 - plan.miss), MOST_CONFIDENT)
-    if chance < terms.confidence or (changes := queue.passing(entry, 0.0, True, now)) is None:
+    if chance < terms.confidence or (changes := passing(queue, entry, 0.0, True, now)) is None:
         return None
     holds, costs = queue.holds(now), {}
     longest_ns = entry.expires - now

@@ -17,9 +17,9 @@ from entlink.model.time import MS
 from entlink.policy.bookings import SOON_NS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
 from entlink.policy.entries import Entry, Risk
-from entlink.policy.hand_over import HandOver
 from entlink.policy.interruptions import waste_to_measuring
 from entlink.policy.job import Job
+from entlink.policy.margins import HandOver
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
 from entlink.policy.standing import Booking

@@ -10,7 +10,7 @@ from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.delays import Delay, Delays, Lag
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.time import MS, US
-from entlink.policy.plans import TIGHT
+from entlink.policy.margins import TIGHT
 from entlink.upgrade import released as old
 from entlink.wire.records import Change, Forgotten, OrderArchived, OrderOpened, Record
 
