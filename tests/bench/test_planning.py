@@ -32,9 +32,10 @@ def entlink(capsys):
 
 @pytest.fixture
 def scenario(tmp_path):
-    def write(link, seconds=0):
+    def write(link, seconds=0, own_id=None):
         orders = blocks.traffic(random.Random(1), seconds, 50, "sense", [link], ONE_PAIR)
-        write_scenario(Scenario([link], list(orders)), tmp_path / "scenario")
+        orders = [replace(order, own_id=own_id) for order in orders]
+        write_scenario(Scenario([link], orders), tmp_path / "scenario")
         return tmp_path / "scenario"
 
     return write
@@ -86,7 +87,10 @@ def test_a_scenario_whose_queue_grows_is_warned_of(entlink, tmp_path):
 def test_a_virtual_run_shows_the_delays_that_it_was_given_or_up_to_a_third_more(
     entlink, scenario, tmp_path
 ):
-    figures = replay(entlink, scenario(ROOMY, 48), "--delays", write_results(tmp_path, 2, 6))
+    """The answers' delay is fitted with a sync, which only an order without a ticket waits for."""
+    figures = replay(
+        entlink, scenario(ROOMY, 48, own_id=True), "--delays", write_results(tmp_path, 2, 6)
+    )
     assert 1 <= figures["handover_ms"]["p50"] / 2 <= 4 / 3
     assert 1 <= figures["handover_ms"]["p90"] / 2.8 <= 4 / 3
     assert figures["answer_p50_ms"] == pytest.approx(6, rel=0.15)
