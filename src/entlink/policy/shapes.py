@@ -20,6 +20,7 @@ _REMEMBERED = 32
 _MOST_LEEWAY_NS = 2 * MS
 _AMPLE_LEEWAYS = 6
 _OF_AMPLE_DEADLINE, _MOST_AMPLE_NS = 8, 8 * MS
+_NOT_AMPLE = range(0), 0
 _NOTABLE_MISS = 0.001
 """A plan whose hand-overs are late this often is made afresh whenever they change."""
 _OF_MARGIN, _OF_DEADLINE, _OF_STEPS = 12, 100, 24
@@ -38,30 +39,24 @@ class _Shape:
     other: range
     overstay: range
     """The slow delays that the plan suits. They are empty if any change matters."""
-    idle_hand_over_ns: int
+    idle_hand_over: range
     idle_ns: int
-    """On an idle link it suits any hand-over under the first, and all delays under the second."""
+    """On an idle link it suits these hand-overs, and other delays that add up to less than this."""
 
-    def suits(self, job: Job, worth: int, is_warm: bool, is_idle: bool) -> bool:
+    def suits(self, job: Job, schedule: Schedule) -> bool:
         new, old = job.delays, self.delays
         hand_over_ns, other_ns = _hand_over_ns(new), _other_ns(new)
         overstay_ns = new.overstay.slow_ns
-        is_near = (
-            is_idle
-            and hand_over_ns < self.idle_hand_over_ns
-            and other_ns + overstay_ns + job.late_ns < self.idle_ns
-        ) or (
+        if new.grace_ns != old.grace_ns or new.is_cpu_short != old.is_cpu_short:
+            return False
+        if (
             hand_over_ns in self.hand_over
             and other_ns in self.other
             and overstay_ns in self.overstay
-        )
-        return (
-            is_near
-            and (self.was_warm == is_warm if self.refusal else worth >= self.worth)
-            and new.grace_ns == old.grace_ns
-            and new.is_cpu_short == old.is_cpu_short
-            and new.is_sealed_at_holder == old.is_sealed_at_holder
-        )
+        ):
+            return new.is_sealed_at_holder == old.is_sealed_at_holder
+        is_ample = other_ns + overstay_ns + job.late_ns < self.idle_ns
+        return is_ample and hand_over_ns in self.idle_hand_over and schedule.is_idle
 
 
 class Shapes:
@@ -76,9 +71,9 @@ class Shapes:
         """
         terms, delays = job.terms, job.delays
         key = (terms, job.flow, not delays.sync.usual_ns) if delays.opening.usual_ns else terms
-        shape, queue = self._known.get(key), self._schedule.queue
-        is_warm, is_idle = queue.warmth.cutoff_ns > 0, self._schedule.is_idle
-        if shape and shape.suits(job, worth, is_warm, is_idle):
+        shape, is_warm = self._known.get(key), self._schedule.queue.warmth.cutoff_ns > 0
+        applies = shape and (shape.was_warm == is_warm if shape.refusal else worth >= shape.worth)
+        if shape and applies and shape.suits(job, self._schedule):
             job.delays = shape.delays
             return shape.refusal
         if len(self._known) >= _REMEMBERED:
@@ -120,20 +115,20 @@ class Shapes:
                 (delays.overstay.slow_ns, overstay_ns),
             )
         ]
-        ample = _ample(plan, job) if plan and worth == EASY and not is_short else (0, 0)
+        ample = _ample(plan, job) if plan and worth == EASY and not is_short else _NOT_AMPLE
         return _Shape(delays, refusal, worth, is_warm, hand_over, other, overstay, *ample)
 
 
-def _ample(plan: Plan, job: Job) -> tuple[int, int]:
-    """The slowest hand-over and other delays that leave an idle link's chance at its highest."""
+def _ample(plan: Plan, job: Job) -> tuple[range, int]:
+    """The hand-overs and other delays that leave an idle link's chance at its highest."""
     terms, delays = job.terms, job.delays
     more_ns = min(terms.deadline_ns // _OF_AMPLE_DEADLINE, _MOST_AMPLE_NS)
     chance = explanations.alone(plan, terms, is_warm=False, late_ns=3 * more_ns)
     is_plain = terms.start_ms is None and terms.pairs <= plan.source.qubits
     if not (plan.recipe and is_plain and chance >= MOST_CONFIDENT):
-        return 0, 0
-    hand_over_ns = _hand_over_ns(delays) + min(plan.recipe.margin_ns // _OF_MARGIN, more_ns // 2)
-    return hand_over_ns, _other_ns(delays) + delays.overstay.slow_ns + more_ns
+        return _NOT_AMPLE
+    ns, slower_ns = _hand_over_ns(delays), min(plan.recipe.margin_ns // _OF_MARGIN, more_ns // 2)
+    return range(3 * ns // 5, ns + slower_ns), _other_ns(delays) + delays.overstay.slow_ns + more_ns
 
 
 def _hand_over_ns(delays: Delays) -> int:

@@ -115,10 +115,12 @@ class Timings:
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
+        taking, overstay = slower(own.taking, far.taking), slower(own.overstay, far.overstay)
+        steps = herald, taking, overstay
+        if full_ns := strain.delay_ns:
+            steps = pooled(herald, full_ns), pooled(taking, full_ns), pooled(overstay, 2 * full_ns)
         delays = Delays(
-            pooled(herald, strain.delay_ns),
-            pooled(slower(own.taking, far.taking), strain.delay_ns),
-            pooled(slower(own.overstay, far.overstay), 2 * strain.delay_ns),
+            *steps,
             coarse(peer_ns),
             _NONE if has_ticket else self.sync,
             queueing_ns,
@@ -141,10 +143,9 @@ class Timings:
         # An order needs their answers anyway, and a group's quotes must keep in step with its legs.
         if request.holder is None and terms.round is None:
             in_doubt |= now - min(peer.heard_at, station.heard_at) > _SURELY_ALIVE_NS
-        if _SPELL_NS < (silent_ns := now - station.silent_since) < _SHORT_CUT_NS:
-            in_doubt |= (
-                terms.deadline_ns < 4 * silent_ns
-            )  # Only a probe shows at once that it is over.
+        if (silent_ns := now - station.silent_since) > _SPELL_NS and silent_ns < _SHORT_CUT_NS:
+            # The cut may be over, which the station would show only at its next repeat.
+            in_doubt |= 8 * station.usual_rtt_ns < terms.deadline_ns < 4 * silent_ns
         if terms.periods and (terms.start_ms is None or terms.start_ns > SECOND):
             in_doubt |= self._is_surveying(min(peer.heard_at, station.heard_at), now)
         if in_doubt:
