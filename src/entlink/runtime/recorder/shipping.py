@@ -88,6 +88,7 @@ class Shipping:
         self._inbox_bytes = 0
         self._is_urgent = asyncio.Event()
         self._proving = asyncio.Lock()
+        self._hurries = 0  # under way. Each ends with a proof, for which it may know more.
         self.configure(settings)
         tasks.create_task(self._commit())
         tasks.create_task(self._keep_house())
@@ -118,6 +119,13 @@ class Shipping:
 
     async def hurry(self, request: lines.Refresh) -> dict[str, str]:
         """Store all that these links' ends have. Says why each of some nodes may have more."""
+        self._hurries += 1
+        try:
+            return await self._hurry(request)
+        finally:
+            self._hurries -= 1
+
+    async def _hurry(self, request: lines.Refresh) -> dict[str, str]:
         links, patience_s = request.links, request.patience_s
         wanted, began_s = None if links is None else set(links), time.monotonic()
         ends = self._contacts.keys() if links is None else {e for n in links for e in ends_of(n)}
@@ -269,7 +277,8 @@ class Shipping:
     async def _keep_proving(self) -> None:
         while True:
             await asyncio.sleep(COMMIT_EVERY_S)
-            await self._prove()
+            if not self._hurries:
+                await self._prove()
 
     async def _keep_house(self) -> None:
         while True:
