@@ -245,7 +245,9 @@ def doubt_delays(end: End, now: int) -> None:
     """Orders are refused for their delays, so none will show that heralds or syncs are quicker."""
     end.herald_delays.doubt(now)
     log, syncs = end.host.log, end.host.load.syncs
-    if log.syncs < _TIMED_BY_SYNCS and not (log.is_writing or log.trouble):
+    if log.is_writing or log.trouble:
+        return  # A sync that waited for this one would make every save seem slower.
+    if log.syncs < _TIMED_BY_SYNCS:
         log.hurry()
         end.alarms[doubt_delays, end] = now + 2 * _AFTER_A_REFUSAL_NS
     elif syncs.delay.slow_ns > SOUND_SYNC_NS and now - syncs.at > RETIME_EVERY_NS // 2:
