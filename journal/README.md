@@ -65,6 +65,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The chances of short stored orders](short-orders.md)
 - [Telling a constant delay from jitter](delay-and-jitter.md)
 - [A measured order's waits for disks and messages](measured-waits.md)
+- [Fewer syncs for a measured order](brief-streams.md)
 - [Judging an order cheaply](cheap-judging.md)
 - [How long a set takes to gather](gathering-times.md)
 - [Test pairs](test-pairs.md)

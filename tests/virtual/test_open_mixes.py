@@ -1,10 +1,14 @@
 """Random mixes that break promise 5, or once did. benchmarks/policy/lines.py shows each one."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy import mixes
 from benchmarks.policy.lines import play, violations_of
+from entlink.lab.virtual.timing import Span
+from entlink.model.time import MS
 from tests.support.virtual import SENSING, link
 from tests.virtual.test_true_chances import likelihood
 from tests.virtual.test_workloads import Run, traffic
@@ -20,14 +24,20 @@ def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []
 
 
-@pytest.mark.parametrize("seed", [9028, 9175])
-def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(seed):
-    scenario, timing, *_ = mixes.draw(seed)
+def ruled_out_by_disks():
+    """Its orders wait for two syncs, which take a third of their time."""
+    scenario, timing, *_ = mixes.draw(9028)
+    return scenario, replace(timing, sync=Span(16 * MS, 16 * MS, timing.sync.tail))
+
+
+@pytest.mark.parametrize("draw", [ruled_out_by_disks, partial(mixes.draw, 9175)])
+def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(draw):
+    scenario, timing, *_ = draw()
     assert mixes.play(scenario, "entlink", timing).violations == []
 
 
 def test_slow_disks_rule_out_tight_orders_beside_a_few_that_are_admitted():
-    scenario, timing, *_ = mixes.draw(9028)
+    scenario, timing = ruled_out_by_disks()
     for row in range(0, len(scenario.orders), 100):
         scenario.orders[row] = replace(scenario.orders[row], deadline_ms=1000)
     assert mixes.play(scenario, "entlink", timing).violations == []
