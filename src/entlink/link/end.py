@@ -350,7 +350,7 @@ class End(metaclass=Slotted):
         self.watch.forget(order.name)
         self.want_arm(order.record.opened, now)
         if order.side == records.REQUESTER and not self.leads:
-            self.peer.send(peer.Shared(order.name), Pace.LATER)
+            self.peer.send(peer.Shared(order.name), Pace.TWICE)
         if order.is_flat:
             self.applications.shared(order, now)
         else:

@@ -66,7 +66,7 @@ class Watch(metaclass=Slotted):
         if order.fenced and order.fenced.position == order.heralded:
             if order.side != REQUESTER:
                 hold_ns = order.hold_ns  # A verdict may wait for a release.
-                self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 25 * MS, now)
+                self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 5 * MS, now)
             elif order.far_cursor.through < order.heralded:
                 self._expect(order, MS, now)
 

@@ -282,9 +282,7 @@ class Replica:
         if pace is not None:
             self._channel.send(fact, pace)
         facts.count += 1
-        awaited = facts.awaited, self.awaits_peer
         is_urgent = type(fact) is Decided and self._watch(fact, facts)
-        facts.awaited, self.awaits_peer = awaited[0] if pace is None else facts.awaited, awaited[1]
         if type(fact) is Acked:
             rules.apply_flat(order.record, fact)
         else:
