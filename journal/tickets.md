@@ -136,12 +136,15 @@ Four things cannot be promised in full.
 ## The checks
 
 The audit's `promises/tickets.py`, the draw `tickets` and the independent rules 3.32 to 3.35 and 11.13 came before the code, each with a forged history or a planted fault that it catches.
-`tests/virtual/test_search_of_tickets.py` breaks each rule in the built code, and the search must find that. The draw `lanes` adds short orders to the cases of every other draw, whose own IDs get no tickets.
+`tests/support/broken_books.py` breaks rules 1, 2 and 6 to 13 in the built code, and a test must find each fault. The draw `lanes` adds short orders to the cases of every other draw, whose own IDs get no tickets.
 
 One rule was too strict at first. It held even an unacknowledged order to its holder's verdict. But a former host had admitted one alone, and when its disk came back the order was `running` for a moment.
 
 Older rules demand that every acknowledged order has a row. They give way only for a ticket that an application was told is in doubt, and for its link's state.
 They are `unnamed_gap`, `needless_gap` and `wrong_usage` in the search, and 11.1, 11.3 and 11.6 in the independent check.
+
+The first draw found no trace of four of 15 planted faults in 60 seeds, as its crashes seldom took a book or a dead holder's order, and a kill's notes hid a needless doubt.
+Slow disks before the crash, more lost holders and reboots after clean stops raised a missing closing from 1 seed in 60 to 10 in 80. Five faults are still so rare that each has a test of its own.
 
 The search found these faults in the first version of the books.
 
@@ -150,4 +153,5 @@ The search found these faults in the first version of the books.
 | An end whose peer had been removed put its books in doubt. The peer returned, had never crashed, and its client never retired the lane. | A doubt with which no epoch has begun is judged again in the next session. |
 | Such an end closed its books as it judged them. When its peer returned without notes, its own were no longer read, and a retired lane fell into doubt. | Only a merge closes a book. |
 | Such an end said `recorded` and restored nothing. | It restores alone, under a stamp of the epoch to come. |
+| A look-up of a restored order said `running` for a moment, long after its deadline. | It says `catching_up` until the verdict is safe. |
 | A repeat of a ticket in doubt, while a link copied its archive, was parked and retried without end. | The doubt adds to the reasons to wait, and hides none. |
