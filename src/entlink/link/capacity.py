@@ -74,10 +74,6 @@ class Capacity:
         """All who share the capacity know it by the time at which it was first watched."""
         return int(self.cells[_NAME])
 
-    @property
-    def cost_ns(self) -> float:
-        return self.cells[_COST]
-
     def book(self, ends: int, now: int) -> None:
         """Book the time that an order takes at so many of its ends. A calm node does only this."""
         cells = self.cells

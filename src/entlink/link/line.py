@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from entlink.link.load import SAVED_TURNS, Load
+from entlink.link.load import Load
 from entlink.model.allowance import CREDIT_NS, Allowance
 from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
@@ -133,10 +133,8 @@ class Line(metaclass=Slotted):
         ahead, load = (own + len(self.flows)) // 2, self._load
         is_own = flow.startswith(self._own_flows)
         turn_at = max(now + load.wait_ns(is_own, ahead, now), self._turn_at)
-        if is_new and load.strain.gap_ns and not is_own:
-            is_modest = request.stands_for == 1
-            if not load.lets_wait(request.ticket, is_modest):
-                until = min(until, now + load.overdraft_ns(SAVED_TURNS * is_modest, False))
+        if request.stands_for > 1 and not is_own and turn_at > now:
+            until = min(until, now) if is_new else until  # A flood's next order will do as well.
         if own >= MAX_IN_LINE or (is_new and turn_at > max(until, now)):
             judge(request, True, now)
         else:

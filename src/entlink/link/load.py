@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable
 
 from entlink._native import RepeatBudget
-from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, WIDEST_GAP_NS, Capacity
+from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, Capacity
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -21,8 +21,6 @@ SAVED_TURNS = 3
 """A flow that has let its turns pass may make up for so many."""
 _BRIEF_WAIT_NS = 5 * MS
 """Once flows take turns, so short a wait in the line would only cost the node a wake-up."""
-_FEW_FLOWS = 20
-"""A gap of more places means so many flows that the modest would fill the lines by themselves."""
 _LET_GO_NS, _ORDERS_PER_TURN = 250 * MS, 3
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
 _PUNCTUAL_NS, _LATE_IN_A_ROW, _READ_CPU_EVERY_NS = MS // 3, 3, 20 * MS
@@ -128,21 +126,13 @@ class Load(metaclass=Slotted):
         if late_ns > _PUNCTUAL_NS or self._lately_ns or now >= self._sample_at:
             self._follow_lateness(late_ns, spans, now)
 
-    def overdraft_ns(self, saved_turns: float, is_own: bool) -> int:
-        """A flow may book further ahead for each turn that it has saved, so the modest go first."""
-        cost_ns = max(self._own.cost_ns, self._machine.cost_ns * is_own)
-        return int(min(saved_turns, SAVED_TURNS) * (_BRIEF_WAIT_NS + _ORDERS_PER_TURN * cost_ns))
-
-    def lets_wait(self, ticket: Ticket, is_modest: bool) -> bool:
-        """Whether an order may wait in line although flows take turns."""
-        is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
-        narrow_ns = _FEW_FLOWS * max(self._own.cost_ns, self._machine.cost_ns)
-        return is_rare or (is_modest and self.strain.gap_ns < narrow_ns)
-
     def puts_off(self, ticket: Ticket, saved_turns: float, now: int) -> bool:
-        """Whether there is no time for the order just now. Its flow then gets a later place."""
+        """Whether there is no time for the order just now. Its flow then gets a later place.
+
+        A flow may book further ahead for each turn that it has saved, so the modest go first.
+        """
         self._asked_at = now
-        if is_late := self.wait_ns(True, 0, now) > self.overdraft_ns(saved_turns, True):
+        if is_late := self._overdraft_ns(True, min(saved_turns, SAVED_TURNS), now) > 0:
             for capacity in *self._capacities, *self._capacities[1:]:  # A machine has both ends.
                 capacity.ask(gaps_of(ticket), now)
             self._follow_pace(now)
@@ -160,8 +150,11 @@ class Load(metaclass=Slotted):
             if now < capacity.cells[WATCHED_TO]:
                 capacity.ask(gaps_of(ticket), now)
         self._follow_pace(now)
-        is_judged = is_own and self.strain.gap_ns > 0  # by `puts_off`
-        return self.wait_ns(is_own, 0, now) - self.overdraft_ns(SAVED_TURNS * is_judged, is_own)
+        return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
+
+    def _overdraft_ns(self, is_own: bool, saved_turns: float, now: int) -> int:
+        wait_ns = self.wait_ns(is_own, -int(_ORDERS_PER_TURN * saved_turns), now)
+        return wait_ns - int(_BRIEF_WAIT_NS * saved_turns)
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""

@@ -18,6 +18,8 @@ from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
+_NARROW_GAP_NS = 150 * MS
+"""A wider gap means so many flows that the modest ones would fill the lines by themselves."""
 _HEAD_START_NS = 50 * MS
 """Every flow counts as having paused for so long when a gap begins."""
 
@@ -108,7 +110,8 @@ class Ration:
             since = now - int(min(saved, SAVED_TURNS) * gap_ns / ticket.weight)
             self._take_turn(ticket, since, gap_ns)
             flow.is_modest = saved >= 1 or (flow.is_modest and not flow.refused)
-            may_wait = self._load.lets_wait(ticket, flow.is_modest)
+            is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
+            may_wait = is_rare or (flow.is_modest and gap_ns < _NARROW_GAP_NS)
             if may_wait or not self._load.puts_off(ticket, saved, now):
                 self._last = ticket, since
                 return None
