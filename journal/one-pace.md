@@ -54,11 +54,29 @@ We did not measure the patience and the missing timing reports by themselves. A 
 | A limit of 1.7 ms | 542 and 661 a second against 531 and 567, but about twice the failures. |
 | Booking turns only 20 ms ahead, not 50 | 74 failures against 45 in sudden floods. |
 | Learning the allowed share twice as fast, or a calendar that gives out 105% | Within 5% either way, in virtual time. |
+| Refusing peers' orders that would wait at a full hub, in the commit "Try refusing peers' orders in place of letting them wait at a full hub" | The median answer fell from 11 to 6 ms in virtual time, but each refusal takes the hub a turn, and goodput fell by 15%. |
 | Shedding by idle time | Not built. A prototype gained nothing over lateness, and a batch job at idle priority would look like a shortage. |
+
+## Against 0.5.0
+
+These are single pairs of neighbouring runs, and include all else that has made orders cheaper. The targets were twice 0.5.0, and 1.6 times for the hub.
+
+| On 8 cores | Stored orders a second | 0.5.0 | Kept | Failed, and stated |
+|---|---|---|---|---|
+| `tidewater --load 10` | 547 | 446 | 99.5% | 26, 37 |
+| `--load 20` | 521 | 338 | 99.7% | 15, 26 |
+| `--load 40`, which gave 0.56 of load 20 beside it | 315 | 261 | 99.6% | 13, 15 |
+| `swarm` | 600 | 462 | 100% | 0, 5 |
+| `exchange --load 3` | 955 | 769 | 99.97% | 2, 11 |
+
+Another run at load 40 kept 99.2%, with 30 failures against 20. On 32 cores, a few commits earlier, `swarm` gained 1.6 times, the hub 1.05 times, and the metro nothing.
+When the load fell to a tenth, the last refusal for `cpu` came after 0.24 s at the hub, and after 0.37 s in the metro.
 
 ## What is left
 
 - A tenth of the cores is still idle, so an order's own cost is again the limit. At load 20 the nodes take 60% of the cores, the stations 12%, the applications 12% and the recorders 3%.
-- Key orders still close a batch every 3 s on a full machine. Their work was under a tenth of the nodes' at load 40.
+- Key orders still close a batch every 3 s on a full machine, and all at once if they began together. At load 40 goodput falls by a quarter to a third from the fourth second on, presumably for that reason. Longer and spread batches are the next thing to try.
 - A machine that is late without being full shares no delay, and orders that are open when the CPUs turn slow still fail more often than stated.
+- The one delay costs orders whose pairs last 30 ms. On one slow CPU, a modest application loses a tenth of them in one run of four, where it did in one of fifteen.
+- The code is hardly shorter: 1,165 lines in place of 1,193, as the timers that find long waits and spells have stayed.
 - Nodes that no supervisor has started share no calendar, so each sheds only for its own process.
