@@ -153,5 +153,6 @@ The search found these faults in the first version of the books.
 | An end whose peer had been removed put its books in doubt. The peer returned, had never crashed, and its client never retired the lane. | A doubt with which no epoch has begun is judged again in the next session. |
 | Such an end closed its books as it judged them. When its peer returned without notes, its own were no longer read, and a retired lane fell into doubt. | Only a merge closes a book. |
 | Such an end said `recorded` and restored nothing. | It restores alone, under a stamp of the epoch to come. |
+| A holder that repeated an unanswered order was told `ended`, and so never asked for the pairs that only the receiver had. | It is told of the doubt, and resumes the order once it has restored it. |
 | A look-up of a restored order said `running` for a moment, long after its deadline. | It says `catching_up` until the verdict is safe. |
 | A repeat of a ticket in doubt, while a link copied its archive, was parked and retried without end. | The doubt adds to the reasons to wait, and hides none. |

@@ -81,6 +81,20 @@ def test_an_order_that_was_under_way_is_restored_as_failed_with_its_pairs_in_dou
     audited(cluster)
 
 
+def test_a_holder_that_never_got_its_answer_hears_of_the_pairs_that_it_lost():
+    cluster = with_a_book("a")
+    stall(cluster)
+    order = place(cluster, "a")
+    cluster.run_until(lambda: order.name in end_at(cluster, "b").book.open)
+    cluster.inject("pause", "a", for_s=0.02)
+    cluster.run(0.01)
+    assert recorded(cluster, records.Stored, "b", order)
+    assert not recorded(cluster, records.Acknowledged, "a", order)
+    crash(cluster)
+    cluster.run(5)
+    audited(cluster)
+
+
 def test_killing_both_ends_of_an_idle_link_leaves_no_doubt_and_no_gap():
     cluster = with_a_book("b", stores=1)
     refused, last = place(cluster, "b", replace(PROMPT, pairs=21)), place(cluster, "b")

@@ -57,7 +57,8 @@ class Ordering:
         elif used_on is not None and used_on is not link:
             _refuse_id(link, connection, ticket, now)
         elif end.tickets.is_barred(name):
-            connection.send(client.Ended(name, "failed", Reason.HISTORY_LOST))
+            in_doubt = link.doubts.status(connection, name)
+            connection.send(in_doubt or client.Ended(name, "failed", Reason.HISTORY_LOST))
         elif refused := link.tally.earlier_refusal(ticket, connection.client, submitted):
             connection.send(refused)
         elif name in link.placing.asked:
