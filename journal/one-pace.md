@@ -75,7 +75,8 @@ When the load fell to a tenth, the last refusal for `cpu` came after 0.24 s at t
 ## What is left
 
 - A tenth of the cores is still idle, so an order's own cost is again the limit. At load 20 the nodes take 60% of the cores, the stations 12%, the applications 12% and the recorders 3%.
-- Key orders still close a batch every 3 s on a full machine, and all at once if they began together. At load 40 goodput falls by a quarter to a third from the fourth second on, presumably for that reason. Longer and spread batches are the next thing to try.
+- Key orders still close a batch every 3 s on a full machine, and all at once if they began together. At load 40 goodput falls by a quarter to a third from the fourth second on, presumably for that reason. Batches of 3 to 5 s gave 340 and 418 a second against 365 and 246, which settles nothing.
+- A named turn is fixed. When the cost falls, the places already given out are too far apart for one gap, which is 3 s at load 40. A trace showed a third of the pace unused for that long.
 - A machine that is late without being full shares no delay, and orders that are open when the CPUs turn slow still fail more often than stated.
 - The one delay costs orders whose pairs last 30 ms. On one slow CPU, a modest application loses a tenth of them in one run of four, where it did in one of fifteen.
 - The code is hardly shorter: 1,165 lines in place of 1,193, as the timers that find long waits and spells have stayed.
