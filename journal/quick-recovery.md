@@ -1,7 +1,7 @@
 # Serving again quickly
 
 **The problem.** A lost host's links were out for 2.5 s or more, a killed node's for 0.2 s, and no command restarted a whole network. `python -m benchmarks.failures` now times each event on real processes under load.
-All figures are from a virtual machine with much other work on it, on eight cores, and at a sixth to a quarter of `town`'s size.
+The ledgers are from a virtual machine with much other work on it, on eight cores, and at a sixth to a quarter of `town`'s size.
 
 ## When a host counts as lost
 
@@ -69,6 +69,18 @@ With 5,000 clients on three cores, another application had all of its orders ful
 Ten thousand were back after 3.4 s on eight cores.
 
 With TLS the aim is missed. A handshake costs OpenSSL 3.0 2.8 ms at the node and 3.4 ms at the client, so 5,000 clients needed 34 s on three busy cores, and 76% of the other orders were fulfilled as they hung up.
+
+## At full size
+
+These are from 32 quiet cores, with one run of `rolling` and two trials of each event.
+
+| Event | Result | Aim |
+|---|---|---|
+| `rolling` | 97.99% fulfilled, and 99.96% kept. 0.5.0 fulfilled 96.67%. | 97.8% and 99.5% |
+| A node is killed | 0.14 s | 0.1 s |
+| A station's process is killed | 0.23 s | 0.3 s |
+| A host is killed | 1.13 s | 1.2 s |
+| A host is paused for good, so its clients notice nothing until they knock | 1.49 s | 2 s for its applications |
 
 ## Wrong guesses
 
