@@ -1,7 +1,7 @@
 # Orders on tickets, and the flat path
 
 **The problem.** A short stored order waited for two disks, and its CPU time followed all the code that its 19 wake-ups touched. The aim was one struct in memory and one record on disk,
-with half of the wait on field equipment and 0.6 of the CPU. [tickets.md](tickets.md) has the rules of the books. **The wait met its target, and the CPU is far from it.**
+with half of the wait on field equipment and 0.6 of the CPU. [tickets.md](tickets.md) has the rules of the books. **The median wait met its target, the p99 is close to it, and the CPU is far from it.**
 
 ## The wait
 
@@ -14,8 +14,13 @@ These are the waits of `town`'s `prompt` orders, in ms, from the tenth second on
 | The station also keeps a memory that has the set ready. | 7.3 | 11.7 | 7.4 | 14.9 |
 | The same on `field` | 7.3 | 11.7 | 7.0 | 14.2 |
 
+One run of the whole `town` on 32 quiet cores gave 5.8 and 16.1 ms, against 16.0 and 29.5 ms. That p99 misses its target.
+
 **The roofline** is four trips for the lead's order: `Serve`, the follower's arm, the herald and the receiver's acknowledgement. The follower's order adds its `Request`. Four more hops join the applications to their nodes, and no sync is on the path.
 In the virtual run a hop took about 0.5 ms and a trip 1.1 ms, which gives 6.4 and 7.5 ms. The medians were 6.7 and 8.0 ms. Only a station that binds on one arm could be quicker, and the model rules that out.
+
+**The tail** has each lane's first order, which has no ticket and waits 17 ms at the median. On the whole `town` those are 1.9% of `prompt`'s orders from second 10 to 14, and 0.2% from then to second 24.
+So they are the p99 of a short run. In a virtual run of 24 s it was 13.2 ms with them, and 10.9 ms at the lead and 12.6 ms at the follower without. Only a client that names its receiver before it orders could avoid that.
 
 We expected tickets alone to reach the roofline, and they stopped 3 ms short. The herald's `queued_ns` showed why. A tight order with a wide margin had the station empty the memory first, in case old halves were in its way.
 That was true of 98% of `prompt`'s orders, and nearly all had their set ready. The station now empties the memory only if it lacks the set, which can only be sooner than the plan assumes.
