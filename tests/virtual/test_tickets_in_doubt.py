@@ -81,7 +81,7 @@ def test_an_order_that_was_under_way_is_restored_as_failed_with_its_pairs_in_dou
     audited(cluster)
 
 
-def test_a_holder_that_never_got_its_answer_hears_of_the_pairs_that_it_lost():
+def served_only_to_the_receiver():
     cluster = with_a_book("a")
     stall(cluster)
     order = place(cluster, "a")
@@ -90,9 +90,27 @@ def test_a_holder_that_never_got_its_answer_hears_of_the_pairs_that_it_lost():
     cluster.run(0.01)
     assert recorded(cluster, records.Stored, "b", order)
     assert not recorded(cluster, records.Acknowledged, "a", order)
+    return cluster, order
+
+
+def test_a_holder_that_never_got_its_answer_hears_of_the_pairs_that_it_lost():
+    cluster, _ = served_only_to_the_receiver()
     crash(cluster)
     cluster.run(5)
     audited(cluster)
+
+
+def test_the_receiver_hears_of_its_void_although_the_verdict_is_only_handed_in():
+    cluster, order = served_only_to_the_receiver()
+    crash(cluster)
+    lose_the_holder(cluster, "a")
+    cluster.run(0.5)
+    holder = order.name.split("/")[2].split("~")[0]
+    about = {"order": order.name, "peer": "b", "terms": to_builtins(PROMPT), "placed": 1}
+    RawClient(cluster, "a", "app").send("verdict", **about, outcome="failed", client=holder)
+    cluster.run(5)
+    assert outcomes(cluster, "b", order) == [("failed", "history_lost")]
+    assert recorded(cluster, records.Void, "b", order)
 
 
 def test_killing_both_ends_of_an_idle_link_leaves_no_doubt_and_no_gap():

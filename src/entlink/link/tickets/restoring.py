@@ -8,7 +8,6 @@ from entlink.model.tickets import parse_ticket
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Restore, Restored
 from entlink.wire.records import (
-    RECEIVER,
     AckCursor,
     Commit,
     Decided,
@@ -54,7 +53,7 @@ def _record(wish: Restore, book: TicketBook, stamp: int) -> Record:
         seqs = list(range(seq := book.seq_of(id.number), seq + pairs))
         bells = labels_of(book, id.number, pairs)
         record.commits = (Commit(stamp, 0, book.epoch, book.nonce, seqs, bells, [], in_doubt=True),)
-        record.notes = Notes.of_voids(RECEIVER, pairs, (0, pairs))
+        record.notes = Notes(voided_through=(pairs, pairs), in_doubt=((0, pairs), (0, pairs)))
     else:
         record.cursors = AckCursor(pairs), AckCursor(pairs)
     return record
