@@ -25,6 +25,7 @@ All figures are from virtual time, with the delays of a fast machine unless the 
 - **The last row is a trade.** With a least tail of 0.1 ms, a standing order with a late reader lost one more period in forty. With the plain range, a first burst on jittery datagrams failed 7% of its orders.
 - With the slower delays of a busy machine and no fibre, `fleeting` rose from 0.70 to 0.78.
 
+Three fresh seeds of the final code gave 0.844 with 99.0% kept, and 0.320 with 97.3%. So both targets, 0.85 and 0.35 with 98% kept, are still missed.
 The bound of 0.50 promises nothing. At 2.5 ms a set takes 40 ms on average, so only an order that has just come has a chance of 0.95, and the link idles until one does.
 
 ## Tickets in the plan
@@ -42,6 +43,8 @@ An order on a ticket has no sync among its delays. Nothing else in the policy kn
 | with syncs of 8 ms, 2.5 ms of delay and 5% loss | 0.915 | 98.8% |
 | `crowded` with syncs of 40 ms | 95% of modest orders | 99.6% |
 
+With a fast machine's delays, the mixed condition gave 0.944.
+
 A quarter of `field` lost 3 of about 12,000 orders. One met a cut, and two were their clients' first orders, which have no ticket, during a stall.
 
 ## Planning was on the short orders' path
@@ -53,6 +56,10 @@ On real processes, judging an order of 12 ms took 0.8 ms, of an opening of 2.2. 
 | A short order reuses its flow's last plan while its two steps are within 4% | New plans in `quick` fell from 2.7 an order to 0.5. |
 | An idle link reuses a plan that would still be sure with an eighth of the deadline gone | In `town`, 8% of the orders found their shape outdated, where 66% did. |
 | A short order's margin is no wider than a memory's pairs are staggered | The station need not empty the memory first. With a busy machine's delays, 67% of the 9 ms orders are served, where 2% were. |
+
+On 32 quiet cores, `quick` then fulfilled 98.6, 99.94, 100 and 100% at 9, 12, 17 and 25 ms, with 99.8% kept and a clean audit. With tickets but without this file's changes it was 0.4, 45, 99.0 and 100%. Each is one run.
+
+Narrowing every tight order's margin to avoid the emptying was tried too. It gained nothing in `town`, as the station now leaves a memory alone that has the set ready.
 
 ## Tails of refusals
 

@@ -99,7 +99,6 @@ The price is more refusals near the cliff. Over eight virtual seeds with uneven 
 - A link that refuses all of its short orders learns nothing but its disks' speed. A probe could time both steps, and was not built.
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.
-- A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.
 
 ## The widening has a bound
 
