@@ -67,5 +67,6 @@ Narrowing every tight order's margin to avoid the emptying was tried too. It gai
 |---|---|---|---|
 | A stall of 300 ms, without tickets | A fifth of the 20 ms orders for 2 s, at 100 a second | The unanswered orders counted as broken promises, and their application had to rest. | They were told no chance, so they count for nothing. |
 | A cut of 50 ms | Up to 27 ms | The station seemed silent until its next repeat. | A short order probes it, and waits for the answer. |
+| A slow reader's worst spell | Its tight orders on a busy link, for seconds, in one life of ten | Those refusals named the queue, so nothing timed the reader again. | It is timed again if its closing takes half of the deadline. None of 80 lives then failed. |
 
 We first blamed the timing of the opening for the first of these, and changing that alone moved nothing. A darkness already cost only the orders that could not outlast it.

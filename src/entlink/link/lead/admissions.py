@@ -331,7 +331,7 @@ class Admissions:
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """Give the policy's answer. A slow application may have had a part in any refusal."""
         ticket = request.ticket
-        if quote.cause and (quote.cause in FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
+        if quote.cause and (quote.cause in FOR_DELAYS or _has_slow_reader(job)):
             self.timings.retime(ticket, now)
             if request.holder is not None and job.delays.sync.usual_ns:
                 self._end.tickets.use(request, 0, now)  # A book may let the client's next one in.
@@ -376,3 +376,8 @@ class Admissions:
         if terms.start_ms is None:
             return job
         return job.timed(ticket.name, placed + starts.start_ns(self.policy.link, terms))
+
+
+def _has_slow_reader(job: Job) -> bool:
+    delays = job.delays
+    return delays.overstay.slow_ns > _SLOW_NS or 2 * delays.closing.slow_ns > job.terms.deadline_ns
