@@ -58,6 +58,20 @@ def test_only_a_double_crash_excuses_doubt_even_if_the_holder_is_lost(run, name,
     assert run.found() == (set() if crashes in DOUBLE else {"needless_doubt"})
 
 
+def test_a_double_crash_excuses_no_order_that_has_long_been_on_both_disks(run):
+    fulfil(run, "both, but later")
+    lose_the_holder(run)
+    look_up(run, USED, 25, "unconfirmed", "in_doubt")
+    assert run.found() == {"needless_doubt"}
+
+
+@pytest.mark.parametrize("crashes", ["none", "both, but later"])
+def test_nor_does_it_excuse_a_void_of_such_an_orders_pairs(run, crashes):
+    fulfil(run, crashes)
+    void(run, "a")
+    assert "false_void" in run.found()
+
+
 def test_a_double_crash_excuses_no_later_ticket(run):
     fulfil(run, "both", at_s=8)
     run.history.append(r.Killed(9 * SECOND, "a", "x"))

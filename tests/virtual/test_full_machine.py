@@ -57,8 +57,7 @@ def test_a_sudden_flood_fails_hardly_any_of_the_first_orders():
         cluster = Cluster(links, seed=life)
         cluster.confine(2, turn_ns=200 * US)
         admitted += [order for order in offer(cluster, 60, for_s=0.7, links=links) if order.chance]
-        if not life:
-            audited(cluster, unverified=["owed_orders_refused_for_cpu"])
+        audited(cluster, unverified=["owed_orders_refused_for_cpu"])
     assert len(admitted) > 12 * 50
     assert share_fulfilled(admitted) >= 0.98
 
@@ -201,12 +200,26 @@ def test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen():
     assert share_fulfilled(orders) > 0.5
 
 
+def flood_after_light_traffic(life):
+    links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)]
+    cluster = Cluster(links, seed=life)
+    cluster.confine(2, turn_ns=200 * US)
+    offer(cluster, 3, for_s=3, links=links)
+    return offer(cluster, 60, for_s=0.7, links=links)
+
+
 def test_a_flood_after_light_traffic_fails_few_orders():
-    links, orders = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)], []
-    for life in range(6):
-        cluster = Cluster(links, seed=life)
-        cluster.confine(2, turn_ns=200 * US)
-        offer(cluster, 3, for_s=3, links=links)
-        orders += offer(cluster, 60, for_s=0.7, links=links)
+    orders = [order for life in range(6) for order in flood_after_light_traffic(life)]
     failures, _ = failures_and_stated(orders)
     assert failures < 0.025 * sum(bool(order.chance) for order in orders)
+
+
+@pytest.mark.xfail(reason="only timers show a flood", raises=AssertionError, strict=True)
+@pytest.mark.timeout(0)
+def test_it_fails_no_more_of_them_than_stated():
+    """A life has about one failure, where a tenth of one is stated."""
+    orders = []
+    for life in range(40):
+        orders += flood_after_light_traffic(life)
+        failures, stated = failures_and_stated(orders)
+        assert failures < 2 * stated + 3

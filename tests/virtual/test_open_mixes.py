@@ -36,6 +36,13 @@ def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(draw
     assert mixes.play(scenario, "entlink", timing).violations == []
 
 
+@pytest.mark.xfail(reason="syncs of 8 ms", raises=AssertionError, strict=True)
+def test_modest_applications_get_their_share_of_the_tight_orders_that_slow_disks_allow():
+    scenario, timing, *_ = mixes.draw(9028)
+    for life in range(6):
+        assert mixes.play(scenario, "entlink", timing, seed=life).violations == []
+
+
 def test_slow_disks_rule_out_tight_orders_beside_a_few_that_are_admitted():
     scenario, timing = ruled_out_by_disks()
     for row in range(0, len(scenario.orders), 100):

@@ -13,7 +13,6 @@ from entlink.model.time import MS
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 FAST = link(success_prob=2e-3)
-TOO_LOW = "the spread of its syncs is taken to be wider than it is"
 
 
 def play(cluster, deadline_ms, count, pause_s=0.3):
@@ -44,7 +43,7 @@ def test_its_chance_is_not_too_high_if_every_hop_is_slow(tail, factor):
     assert stated < fulfilled + 0.05
 
 
-@pytest.mark.parametrize("factor", [0.9, 1, 1.1])
+@pytest.mark.parametrize("factor", [1.1, 1.25, 1.4, 1.5, 1.6])
 def test_its_chance_is_not_too_high_if_the_seal_waits_for_the_sync_of_the_outcomes(factor):
     """Most syncs of so idle a disk only time it, and wait for no other."""
     cluster = Cluster([FAST], timing=USUAL)
@@ -55,18 +54,7 @@ def test_its_chance_is_not_too_high_if_the_seal_waits_for_the_sync_of_the_outcom
 
 @pytest.mark.parametrize(
     ("action", "targets", "ms", "factor"),
-    [
-        ("disk_slow", "ab", 30, 1.7),
-        ("disk_slow", "a", 30, 1.7),
-        ("delay", ["a:b"], 10, 1.2),
-        pytest.param(
-            "disk_slow",
-            "a",
-            30,
-            1.3,
-            marks=pytest.mark.xfail(reason=TOO_LOW, raises=AssertionError, strict=True),
-        ),
-    ],
+    [("disk_slow", "ab", 30, 1.6), ("disk_slow", "a", 30, 1.6), ("delay", ["a:b"], 10, 1.2)],
 )
 def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, factor):
     cluster = Cluster([FAST])

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from entlink.lab.audit.evidence.clocks import FOREVER
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.history import History
-from entlink.lab.audit.evidence.links import SECOND, link_between
+from entlink.lab.audit.evidence.links import MS, SECOND, link_between
 from entlink.lab.audit.evidence.stories import Lookup, Story
 from entlink.lab.audit.records import Asked
 from entlink.lab.audit.report import Kind, ViolationLog
@@ -32,11 +32,8 @@ def check_ticket(
         return
     answers = [told for end in story.ends for told in end.outcomes]
     for told in (*answers, *(lookup.answer for lookup in story.lookups)):
-        if told.reason == IN_DOUBT and not (
-            disruptions.last_double_crash(story.link, told.at) >= _since(story, disruptions)
-            or _may_follow_the_crash(story)
-        ):
-            detail = "in doubt, though its link's ends had not both crashed"
+        if told.reason == IN_DOUBT and not _met_a_double_crash(story, told.at, disruptions):
+            detail = "in doubt, though its link's ends had not both crashed before it was saved"
             findings.violation(Kind.NEEDLESS_DOUBT, detail, story.name)
     if _is_short(terms) and not disruptions.history_lost(story):
         _check_one_order(story, disruptions, findings)
@@ -48,7 +45,15 @@ def may_be_in_doubt(story: Story, by: int | None, disruptions: Disruptions) -> b
     form, terms = TICKET_ID.fullmatch(story.name), story.terms
     if not (form and form["peer"] and terms and _is_short(terms)):
         return False
-    back_at = disruptions.last_double_crash(story.link, disruptions.ended if by is None else by)
+    return _met_a_double_crash(story, disruptions.ended if by is None else by, disruptions)
+
+
+def _met_a_double_crash(story: Story, by: int, disruptions: Disruptions) -> bool:
+    """An acknowledged order is on both disks after the first calm spell that follows its end."""
+    if story.acknowledged_at is not None and not disruptions.has_lost_both_disks(story.link):
+        ended = story.acknowledged_at + LONGEST_DEADLINE_MS * MS
+        by = min(by, disruptions.settled_by(story, story.link, ended))
+    back_at = disruptions.last_double_crash(story.link, by)
     return back_at >= _since(story, disruptions) or _may_follow_the_crash(story)
 
 

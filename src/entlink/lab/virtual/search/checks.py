@@ -24,6 +24,7 @@ from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.runs import covers
+from entlink.model.tickets import parse_ticket
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.lobby import LONGEST_WAIT_NS
 from entlink.runtime.setup import DEFAULT_RETENTION_S
@@ -165,12 +166,17 @@ def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
     spells = [r for r in cluster.history if isinstance(r, records.Fault) and r.action == "unlink"]
     answers = [r for r in cluster.history if isinstance(r, records.LookedUp)]
     answers = [answer for answer in answers if not any(_has_left(s, answer) for s in spells)]
-    losers = {fault.target for fault in faults if fault.action in LOSES_DISK}
-    if any({link.a, link.b} <= losers for link in case.links):  # They may undo a lane's retiring.
-        answers = [answer for answer in answers if answer.reason != Reason.IN_DOUBT]
+    answers = [answer for answer in answers if not _may_be_unretired(case, answer)]
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
         if flow_of(name) not in struck:
             yield Failure("holder_not_heard", f"{name} is unconfirmed")
+
+
+def _may_be_unretired(case: Case, answer: records.LookedUp) -> bool:
+    """Two old disks of a ticket's own link may undo the retiring of its lane."""
+    losers = {each.fault.target for each in case.strikes if each.fault.action in LOSES_DISK}
+    ticket = parse_ticket(answer.order) if answer.reason == Reason.IN_DOUBT else None
+    return ticket is not None and {origin_of(answer.order), ticket.peer} <= losers
 
 
 def handed_in_pairs_stay_good(case: Case, cluster: Cluster) -> Iterator[Failure]:

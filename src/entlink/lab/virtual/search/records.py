@@ -27,6 +27,8 @@ from entlink.wire.queries import Certainty, Coverage
 from entlink.wire.usage import HOUR_NS
 
 STORE_FAULTS = "down", "slow", "restored", "lost"
+_GAP_LINGERS_S = 5
+"""The gap of a doubt ends with the next mark after the link has recovered."""
 
 
 def store_fault(case: Case) -> str | None:
@@ -139,10 +141,15 @@ class RecordChecks:
         for link in () if _has_jumps(self._case) else self._cluster.links:
             state = found.links[link].state if link in found.links else "unavailable"
             sound = _sound_states(self._cluster, link, is_set_back=is_set_back)
-            if link in self._in_doubt.values():
+            if link in self._in_doubt.values() and self._gaps_end_in_time(found.links.get(link)):
                 sound.add("incomplete")
             if link not in lossy and state not in sound:
                 yield "needless_gap", f"{link} is {found.links.get(link)}"
+
+    def _gaps_end_in_time(self, known: Coverage | None) -> bool:
+        began_s = self._cluster.recorders[0].wall_s - self._cluster.now_s
+        calm_s = began_s + max((each.fault.until_s for each in self._case.strikes), default=0)
+        return known is not None and all(end <= calm_s + _GAP_LINGERS_S for _, end in known.gaps)
 
     def _check_rows(
         self, found: Bill, lossy: list[str], used_again: Collection[str]
