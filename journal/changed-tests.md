@@ -473,3 +473,41 @@ No test in CI forges a record against rules 2.9, 3.2, 5.2, 5.5, 5.7 and 5.19, as
 
 **One promise was traded.** With two old disks, the record store has replaced the station as the witness of a failure. It outlasts the station's restart.
 But with the station running and both recorders down, a cancelled order was fulfilled in four of four lives, and in none on 0.5.0. That is a known issue.
+
+## Changes that came with tickets
+
+**Method.** A model that wrote none of these changes read each, and planted faults in a copy of the product. Where a seed or a limit had moved, it ran the test's workload on 850018ff too ("before").
+No cost budget rose. The floors in `benchmarks/targets.py` follow the present targets. Nobody else has read the narrowed forms, which pass 1,200 seeds each of `tickets` and `lanes`.
+
+### Looser, and narrowed
+
+| Change | What it hid | Now |
+|---|---|---|
+| A double crash excused doubt, `history_lost`, false voids and pairs never made, for any earlier ticket. | An order that both disks had held for 18 s could be called in doubt. | The crash must begin before 3 calm seconds have followed the order's end, unless both disks were lost. tests/audit/test_tickets.py forges two cases. |
+| One doubt let the search accept any gap on its link. | Gaps that a planted fault made 10 s too long. | Gaps must end within 5 s of the last fault. In about 400 seeds with such gaps, the latest ended 2 s after it. |
+| Two old disks on one link excused `in_doubt` on every link. | A lane that is never retired on a sound link. | Only the ticket's own link counts. |
+| The expected failure for a flood after light traffic was deleted, as its four lives could pass by luck. | 16 lives have 16 failures where 1.4 are stated. Before, they had 186. | It is back, and pools its lives. |
+| The test of a sudden flood audited one of its twelve lives. | Nothing. | It audits all. |
+| The mix 9028 got syncs of 16 ms in place of 8. | At 8 ms six lives of six get `share_denied`. Before, five did, and the test ran the sixth. The link now fulfils about 150 orders where it fulfilled one. | That mix is an expected failure. |
+| A short measured order has 1.7 times its usual time, which has halved. | Nothing, as each deadline is tighter in milliseconds. But the expected failure at 1.3 no longer showed a low chance, as no order can make that deadline. | It has 1.6 times, and that expected failure is gone. The test of the seal gained deadlines that some orders meet. |
+
+### Accepted
+
+| Change | How it was checked |
+|---|---|
+| Floods of groups must leave a modest application 90% on average, and no longer in each run. | Twelve seeds give 0.934, against 0.932 before. Two of them are under 0.9, and none was before. |
+| Chances of short orders are judged over three seeds, each after its first 10 s. | A spread that is 2.7 times too wide fails it. A halved spread passes it, but fails the new test of lucky spells. |
+| The search has 400 seeds to find a disk that keeps its archive to itself. | Seven of 200 seeds find it, before and after. |
+| A restart counts as planned only if the node says that its last sync succeeded. | The search misses a node that never makes that sync. test_ticket_books.py catches it. |
+| Two regression tests have deadlines of 1,100 ms. | The test of filing fails when either rule that keeps its order open is removed. The other got no fault. |
+| The tests of the general review, of one stall and of key renewal were replaced. | Their successors catch a flat order that is not shared, lateness that fades ten times too slowly, and a key that is used twice as long. |
+| The independent check excuses notices, restored rows and an echo that a lost disk took. | These were only read, against the promises. Its own forgeries show that notices, `history_lost` and restored rows need the crash. |
+| A second long run has heirs, and leaves the other timed rules to the first. | No run with heirs enforced those before. |
+
+### What is left
+
+- **The second long run's modest application does not ask for too much.** In 70 calm seconds it asked for 12 of the link's 200 pairs a second, beside nine flows that each asked for over 25. It lost 24 of 105 orders, 19 of them refused for `queue`.
+- **One figure got worse behind its expected failure.** Beside a flood that fills a slow CPU, 6.3% of a modest application's orders are refused for `cpu`, `cold` or `delay`, against 3.5% before. Ten lives of 40 exceed a tenth, against three. The share fulfilled stayed at 75%.
+- **Check 11.3 judges only a link's first gap after a doubt,** and is undecided if an application there was killed. The search is stricter.
+- **`bench --virtual --delays` is tested only with orders that have their own IDs.** On tickets its author found hand-overs 5% too short.
+- **The legs of groups lost checks O1 to O6, O13 and O14** when the check of lost hosts was merged. CI ran neither form.
