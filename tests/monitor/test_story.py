@@ -62,6 +62,16 @@ def test_a_verdict_at_one_end_outranks_running_at_the_other():
     assert "its application confirmed 0 and lost 8 (from first to last)" in text
 
 
+def test_a_story_invents_no_chance_and_no_pairs_for_a_ticket_that_no_disk_had():
+    name = "a/alice/c~b~1.2"
+    in_doubt = Status(name, "unconfirmed", reason=Reason.IN_DOUBT, peer="b")
+    restored = Status(name, "failed", None, Reason.DEADLINE, terms=TERMS, chance=0, committed=8)
+    for status, words in (in_doubt, "no disk can tell"), (restored, "its client has restored it"):
+        text = " ".join(tell(piece_together(name, {"a": status})).split())
+        assert words in text
+        assert not any(guess in text for guess in ("chance", "had made", "committed"))
+
+
 def test_the_lost_pairs_of_a_long_order_do_not_count_as_made():
     listed = {"lost": (Lost(95, 10, "p", "q"),), "void": (Lost(103, 4, "r", "s"),)}
     counts = {"committed": 130, "acknowledged": (120, 110), "settled": 100, "settled_lost": 30}

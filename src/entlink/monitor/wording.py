@@ -3,8 +3,9 @@
 import textwrap
 from collections.abc import Iterable
 
-from entlink.model.orders import Lost, Quote, Terms
+from entlink.model.orders import Lost, Quote, Reason, Terms
 from entlink.model.runs import count_between, union
+from entlink.model.tickets import parse_ticket
 from entlink.model.time import in_words
 from entlink.monitor.forms import moment
 from entlink.monitor.meanings import label, meaning
@@ -42,7 +43,9 @@ def _request(story: Explanation) -> Iterable[str]:
         peer = peer or "a node that is no neighbour"
         whom = f"{status.receiver} at {peer}" if status.receiver else peer
         yield f"{app} at {node} asked {whom} for {status.terms}."
-        if story.outcome != "refused" and status.chance is not None:
+        if _is_restored(status):
+            yield "Both ends crashed before a disk had it, and its client has restored it."
+        elif story.outcome != "refused" and status.chance is not None:
             yield f"It was admitted with a chance of {percent(status.chance)}."
 
 
@@ -67,7 +70,8 @@ def _fate(story: Explanation) -> Iterable[str]:
             yield from _advice(status.refusal, status.terms) if status.refusal else ()
         elif story.outcome == "failed":
             yield f"It failed{because}."
-            yield f"The link had made {made}."
+            if not _is_restored(status):
+                yield f"The link had made {made}."
         elif usable >= status.terms.pairs:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
@@ -99,6 +103,11 @@ def _account_of_store(story: Explanation) -> Iterable[str]:
             yield "Old disks have called it both fulfilled and failed."
     elif row:
         yield f"The record store says {story.outcome}, at {moment(row.at_ms / 1000)}."
+
+
+def _is_restored(status: Status) -> bool:
+    """The nodes then know neither its chance nor whether its pairs were made."""
+    return status.chance == 0 and parse_ticket(status.order) is not None
 
 
 def _cannot_say(end: Testimony) -> bool:
@@ -161,6 +170,8 @@ def _account(end: Testimony) -> str:
         return f"{who} has no record of it."
     if outcome == "refused":
         return f"{who} says refused."
+    if status.reason is Reason.IN_DOUBT or _is_restored(status):
+        return f"{who} says {outcome}."
     return f"{who} says {outcome}: {_receipts(status, end)}."
 
 
