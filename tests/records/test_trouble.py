@@ -11,6 +11,7 @@ import pytest
 
 from entlink.records.database import StoreError
 from entlink.records.rows import FINISHED, row_of
+from entlink.records.tables import ORDERS
 from entlink.wire import queries
 from entlink.wire.recording import HoldTotal, Totals
 from tests.support.postgres import LocalPostgres, need_postgres
@@ -218,3 +219,27 @@ def test_a_draft_that_another_recorder_overtakes_loses_nothing(open_host, new_pl
         writer.add_rows(draft)
     assert [row.wait_ms for row in quick.rows()] == [30, 30, 30, None, 40, 30]
     assert [(row.fulfilled, row.unconfirmed) for row in quick.usage()] == [(5, 0)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_overtaken_draft_stores_what_a_fresh_one_would(open_host, new_place, seed):
+    rng, stored = Random(seed), []
+    kinds = {}, {}, {"decided_after_us": 0}, {"both_ends_restarted": True}
+
+    def copies():
+        states, numbers = ("fulfilled", "fulfilled", "unconfirmed"), rng.choices(range(60), k=60)
+        return [order(n, rng.choice(states), **rng.choice(kinds)) for n in numbers]
+
+    earlier, others, mine = copies()[:15], copies(), [row_of("a:b", r, FINISHED) for r in copies()]
+    for is_overtaken in True, False:
+        slow, quick = open_host(place := new_place()), open_host(place)
+        quick.send(*earlier)
+        draft = slow.store.draft(mine)
+        quick.send(*others)
+        draft = draft if is_overtaken else slow.store.draft(mine)
+        with slow.store.writing(slow.now_s) as writer:
+            writer.add_rows(draft)
+        found = [row[:-1] for row in slow.store.db.every(ORDERS)]
+        assert slow.store.counts()["orders"] == len(found)
+        stored.append(found)
+    assert stored[0] == stored[1]

@@ -78,6 +78,10 @@ class Database(ABC):
     def check_whole(self, table: Table, where: str, *values: object, by: str = "") -> None:  # noqa: B027
         """Raises if damage hides any rows in this range of the primary key, or of that index."""
 
+    def add(self, table: Table, rows: Sequence[Values]) -> None:
+        """Like `put`, for rows whose keys the table does not have."""
+        self.put(table, rows)
+
     def create_index(self, table: Table, by: str, definition: str) -> None:
         self.run(f"CREATE INDEX {table.name}_by_{by} ON {table.name} {definition}")
 

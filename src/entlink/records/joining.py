@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from entlink.records import rows
-from entlink.records.database import Database, Values
+from entlink.records.database import Database, Values, marks
 from entlink.records.rows import Row
 from entlink.records.tables import ORDERS
 
@@ -22,12 +22,21 @@ class Draft(NamedTuple):
     as_of: int
     """The store's last change at the time."""
 
-    def final(self, db: Database) -> list[Change]:
-        """Orders of any name that has changed since are joined again."""
-        touched = set(db.run("SELECT link, name FROM orders WHERE change > ?", self.as_of))
-        if not touched:
+    def final(self, db: Database, last_change: int) -> list[Change]:
+        """Orders of any name that has changed since are joined again, while other writers wait.
+
+        Most are plain rows that came from the other end too. As in `Repeats`, those are left out.
+        """
+        if last_change == self.as_of or not (links := {row.link for row in self.copies}):
             return self.changes
-        again = changes_from(db, [row for row in self.copies if row[1:3] in touched])
+        # The upper bound and the `|| ''` keep PostgreSQL to the index of changes.
+        where = f"change > ? AND change <= ? AND link || '' IN {marks(len(links))}"
+        sql = f"SELECT {ORDERS.names(4)}, wait_us, length(record) FROM orders WHERE {where}"
+        since = set(db.run(sql, self.as_of, last_change, *links))
+        touched = {each[1:3] for each in since}
+        copies = (row for row in self.copies if row[1:3] in touched)
+        news = [r for r in copies if not r.is_plain or (*r[:4], r.wait_us, 0) not in since]
+        again = changes_from(db, news)
         return [change for change in self.changes if change[1][1:3] not in touched] + again
 
 
@@ -63,4 +72,4 @@ def _with_namesakes(old: _ByKey, new: _ByKey) -> list[Change]:
         for row in group if len(group) > 1 or group[0].superseded else ():
             if row.superseded != (is_superseded := rows.is_superseded(row, group)):
                 new[row[:4]] = row._replace(superseded=int(is_superseded))
-    return [(old.get(key), row) for key, row in new.items()]
+    return [(old.get(key), rows.sealed(row)) for key, row in new.items()]

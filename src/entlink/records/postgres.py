@@ -70,15 +70,19 @@ class Postgres(Database):
         sql = f"SELECT t.* FROM unnest({arrays}) k({columns}), LATERAL ({each}) t"
         return self.run(sql, *map(list, zip(*keys, strict=True)))
 
+    def add(self, table: Table, rows: Sequence[Values]) -> None:
+        if rows:
+            with self._db.cursor().copy(f"COPY {table.name} FROM STDIN (FORMAT BINARY)") as copy:
+                copy.set_types(list(table.columns.values()))
+                for row in rows:
+                    copy.write_row(row)
+
     def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None:
         if not rows:
             return
         new = f"new_{table.name}"
         self.run(f"CREATE TEMP TABLE IF NOT EXISTS {new} (LIKE {table.name})")
-        with self._db.cursor().copy(f"COPY {new} FROM STDIN (FORMAT BINARY)") as copy:
-            copy.set_types(list(table.columns.values()))
-            for row in rows:
-                copy.write_row(row)
+        self.add(table._replace(name=new), rows)
         conflict = table.on_conflict(replaces=replaces)
         self.run(f"INSERT INTO {table.name} SELECT * FROM {new} {conflict}")
         self.run(f"TRUNCATE {new}")

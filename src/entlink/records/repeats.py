@@ -18,7 +18,7 @@ class Repeats:
             self._waits_us[row[:4]] = row.wait_us
 
     def has_row(self, row: Row) -> bool:
-        return not (row.record or row.two_outcomes) and self._has(row[:4], row.wait_us)
+        return row.is_plain and self._has(row[:4], row.wait_us)
 
     def has_record(self, link: str, record: Record) -> bool:
         """Whether this copy would change nothing."""

@@ -77,6 +77,10 @@ class Row(NamedTuple):
         return chance, Terms(*terms)
 
     @property
+    def is_plain(self) -> bool:
+        return not (self.record or self.two_outcomes)
+
+    @property
     def is_presumed(self) -> bool:
         """Whether old disks may have changed its final figures. A whole order's are the same."""
         if not self.doubted or self.phase == OPEN or self.hour == NO_HOUR:

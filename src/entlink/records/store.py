@@ -10,9 +10,9 @@ from msgspec import msgpack
 from entlink.model.names import origin_of
 from entlink.records import tables
 from entlink.records.coverage import RECALLED_MS, Known, widened
-from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
+from entlink.records.database import Database, StoreError, Values, marks, without_password
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
-from entlink.records.rows import LAPSED, OPEN, Row, sealed
+from entlink.records.rows import LAPSED, OPEN, Row
 from entlink.records.sqlite import Sqlite
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
@@ -152,7 +152,7 @@ class Writer:
         for row in draft.copies:
             if self._now_s * 1000 - RECALLED_MS < row.admitted_ms < known[row.link].first_ms:
                 known[row.link].first_ms = row.admitted_ms
-        self._save(draft.final(self.db) if draft.copies else [])
+        self._save(draft.final(self.db, self.counts["changes"]))
 
     def _save(self, changes: list[Change]) -> None:
         self._stale.update(row[:2] for _, row in changes)
@@ -162,7 +162,8 @@ class Writer:
         for row in (row for _, row in changes if row.is_presumed):
             known, hour = self._known[row.link], (row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS)
             known.presumed = widened(known.presumed, (hour,))
-        self._put(ORDERS, [sealed(row) for _, row in changes])
+        self.db.add(ORDERS, self._numbered(row for before, row in changes if not before))
+        self.db.put(ORDERS, self._numbered(row for before, row in changes if before))
 
     def add_notes(self, news: list[tuple[NoteKey, Entries]]) -> None:
         self.known(key[2] for key, _ in news)
@@ -180,7 +181,8 @@ class Writer:
             if not newer.keys().isdisjoint(entries):
                 changed[key] = entries
         self._stale.update(key[1:3] for key in changed if key[0] != REFUSED)
-        self._put(NOTES, [(*key, tables.encode(entries), 0) for key, entries in changed.items()])
+        encoded = ((*key, tables.encode(entries), 0) for key, entries in changed.items())
+        self.db.put(NOTES, self._numbered(encoded))
 
     def finish(self) -> None:
         if self._known:
@@ -188,7 +190,7 @@ class Writer:
         remembered = self._memory.known
         now = {link: (tables.encode(known), known) for link, known in self._known.items()}
         changed = ((link, data) for link, (data, _) in now.items() if data != remembered[link][0])
-        self._put(NOTES, [(KNOWN, 0, link, "", data, 0) for link, data in changed])
+        self.db.put(NOTES, self._numbered((KNOWN, 0, link, "", data, 0) for link, data in changed))
         remembered |= now
         days = sorted({hour // HOURS_A_DAY for hour, _ in self._stale})
         self.db.put(tables.DAYS, [(day, self._now_s) for day in days], replaces=False)
@@ -210,11 +212,11 @@ class Writer:
                 phases[hour, link, name, opened] = LAPSED if has_lapsed else OPEN
         self._save(changes_of_phase(self.db, phases))
 
-    def _put(self, table: Table, changed: Iterable[Values]) -> None:
+    def _numbered(self, changed: Iterable[Values]) -> list[Values]:
         """Each gets the next change's number as its last column."""
         numbered = [(*each[:-1], n) for n, each in enumerate(changed, self.counts["changes"] + 1)]
         self.counts["changes"] += len(numbered)
-        self.db.put(table, numbered)
+        return list(numbered)
 
 
 def _connect(place: str) -> Database:
