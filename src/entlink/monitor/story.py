@@ -129,7 +129,8 @@ async def investigate(layout: Layout, order: str, timeout_s: float) -> Explanati
 
 def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Explanation:
     origin = _origin_of(order)
-    known = {node: a for node, a in answers.items() if isinstance(a, Status) and a.terms}
+    said = {node: answer for node, answer in answers.items() if isinstance(answer, Status)}
+    known = {node: a for node, a in said.items() if a.terms or a.reason is Reason.IN_DOUBT}
     receiver = known[origin].peer if origin in known else next(iter(known), None)
     ends = []
     for node, answer in answers.items():
