@@ -266,3 +266,19 @@ def test_a_liar_restores_only_its_own_tickets_in_doubt_and_each_only_once(node):
     cluster.run(40)
     assert len(bill(cluster).orders) == 6
     assert not any(end_at(cluster, end).book.open for end in "ab")
+
+
+@EITHER_END
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("loss", ["wipe", "power_cut"])
+def test_a_lane_is_retired_when_its_link_returns_after_the_retention_time(node, loss, workers):
+    cluster = with_a_book(node, retention_s=5, timing=Timing(workers=workers))
+    last = place(cluster, node)
+    assert run_to_end(cluster, last) == ["fulfilled"]
+    cluster.run(0.1)
+    cluster.inject("power_cut", PEER[node], for_s=30)
+    cluster.inject(loss, node, for_s=0.5)
+    cluster.inject("unlink", f"{node}>{PEER[node]}", for_s=30, value=1)
+    cluster.run(32)
+    assert {look_up(cluster, end, ticket_after(last)) for end in "ab"} == {"unknown"}
+    assert not cluster.app(node).session.lanes.old

@@ -20,6 +20,7 @@ from entlink.wire.client_messages import (
     Pong,
     Request,
     Resume,
+    Retire,
     Verdict,
 )
 
@@ -66,6 +67,8 @@ class ClientConnection(metaclass=Slotted):
         """Whether this node closed the connection."""
         self.awaited_links: set[str] = set()
         """The peers that the client has named, and to which this node knows of no link."""
+        self.retiring: list[Retire] = []
+        """Its requests to retire lanes to such peers."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
@@ -190,6 +193,7 @@ class ClientConnection(metaclass=Slotted):
         self.closed, self.acceptance, self._partial = True, None, b""
         self._named, self._patterns, self._accepts, self.awaited_links = {}, [], {}, set()
         self.incoming.clear()
+        self.retiring.clear()
 
     def read(self, data: bytes, handlers: "Handlers", now: int) -> None:
         """Handle the requests that `data` completes, up to the first bad one.

@@ -14,10 +14,11 @@ from entlink.model.slotted import Slotted
 from entlink.node.api.inquiries import Inquiries
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
+from entlink.node.connection import MAX_AWAITED_LINKS, ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.recording.service import Recording
 from entlink.wire.channel import Channel
-from entlink.wire.client_messages import Error
+from entlink.wire.client_messages import Error, Retire
 
 
 class NodeLinks(metaclass=Slotted):
@@ -147,6 +148,15 @@ class NodeLinks(metaclass=Slotted):
         self.recording.configure(config)
         self.stirred |= dict.fromkeys(self)
 
+    def retire(self, connection: ClientConnection, request: Retire, now: int) -> None:
+        """It waits for a link that this node lacks, as the peer's disk may have the lane's book."""
+        if link := self.to(request.peer):
+            link.doubts.retire(connection, request, now)
+        elif len(connection.retiring) < MAX_AWAITED_LINKS:
+            connection.retiring.append(request)
+        else:
+            connection.send(Error("busy", "earlier lanes are still retiring", request.ref))
+
     def _take_on(self, config: NodeConfig, now: int) -> None:
         ends = {link_name(config.name, e.peer): e for e in (*config.links, *config.removed_links)}
         for name, link in self._by_name.items():
@@ -158,6 +168,9 @@ class NodeLinks(metaclass=Slotted):
         for connection in self._clients.connections.values() if ends else ():
             if connection.awaited_links:  # A client repeats its requests when it reconnects.
                 connection.reject(Error("busy", "this node has a new link: connect again"))
+            waiting, connection.retiring = connection.retiring, []
+            for request in waiting:
+                self.retire(connection, request, now)
 
     def _add_removed(self, name: str) -> ServedLink:
         (peer,) = {*ends_of(name)} - {self._host.node}

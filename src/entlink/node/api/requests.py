@@ -58,7 +58,7 @@ class Requests:
             client.ShowToken: clients.take_token,
             client.Hurry: lambda *_: None,
             client.Noted: self._noted,
-            client.Retire: self._retire,
+            client.Retire: links.retire,
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,
@@ -105,12 +105,6 @@ class Requests:
         for link in self._links:
             if link.doubts.hung_up(connection, now):
                 self._links.stirred[link] = None
-
-    def _retire(self, connection: ClientConnection, request: client.Retire, now: int) -> None:
-        if link := self._links.to(request.peer):
-            link.doubts.retire(connection, request, now)
-        else:
-            connection.send(client.Ok(request.ref))
 
     def _noted(self, connection: ClientConnection, request: client.Noted, now: int) -> None:
         if link := self._links.to(request.peer):

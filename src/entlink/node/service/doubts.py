@@ -76,8 +76,8 @@ class DoubtedTickets:
             self._close(CloseBooks(lane, clears=True), now)
 
     def closed(self, closing: BooksClosed) -> None:
-        """Both disks have this."""
-        if closing.clears:
+        """This is safe. What an end clears alone closes no book, so its client waits for both."""
+        if closing.clears and closing.through:
             flow, _, id = closing.lanes.rpartition("/")
             holder = self._clients.find(app_of(flow), id.partition(MADE_UP)[0])
             if holder and (ref := self._retiring.get(holder, {}).pop(closing.lanes, -1)) >= 0:
