@@ -9,6 +9,7 @@ from entlink.runtime.config.board import Board
 from entlink.runtime.parts import control, locks
 from entlink.runtime.recorder.asking import asking_store
 from entlink.wire.queries import GetUsage, Selection, UsageAnswer
+from tests.runtime.test_tickets_on_processes import Lane
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, link_state
 from tests.support.sites import SPARE, A, B, C
@@ -66,6 +67,19 @@ def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, c
         assert {report.release for report in site.board.notices().reports.values()} == {"99.0"}
         assert unvouched_restarts(site) == unvouched
         assert site.latest.incarnations == {} and [up.poll() for up in ups] == [None] * 4
+
+
+def test_an_upgrade_with_open_books_leaves_no_ticket_in_doubt(site, tmp_path, capsys):
+    """The notes end with their supervisors, so a book that stayed open would be in doubt."""
+    with ExitStack() as stack:
+        run_up(site, tmp_path, stack)
+        lanes = [Lane(stack, site.first, node) for node in "ab"]
+        for lane in lanes:
+            lane.fulfil()
+        assert "All have restarted" in site.said(capsys, "upgrade", status=0)
+        for lane in lanes:
+            lane.fulfil()
+        assert [lane.notices for lane in lanes] == [[], []]
 
 
 def test_a_host_that_dies_as_the_others_switch_is_taken_over(site, tmp_path):
