@@ -240,8 +240,7 @@ def draw_tickets_case(seed: int) -> Case:
 
 
 def draw_lanes_case(seed: int) -> Case:
-    """In `revivals`, every order must have finished before the faults."""
-    rng, others = Random(f"lanes/{seed}"), DRAWS.keys() - {"tickets", "lanes", "revivals"}
+    rng, others = Random(f"lanes/{seed}"), DRAWS.keys() - {"tickets", "lanes"}
     return with_lanes(rng, DRAWS[rng.choice(sorted(others))](seed))
 
 
