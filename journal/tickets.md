@@ -140,6 +140,8 @@ The audit's `promises/tickets.py`, the draw `tickets` and the independent rules 
 
 One rule was too strict at first. It held even an unacknowledged order to its holder's verdict. But a former host had admitted one alone, and when its disk came back the order was `running` for a moment.
 
+Another called it hasty when a node said `unconfirmed` before the deadline, although the requester's node had been removed for the retention time. The guarantees state that limit, so the audit now allows it.
+
 Older rules demand that every acknowledged order has a row. They give way only for a ticket that an application was told is in doubt, and for its link's state.
 They are `unnamed_gap`, `needless_gap` and `wrong_usage` in the search, and 11.1, 11.3 and 11.6 in the independent check.
 
@@ -156,3 +158,6 @@ The search found these faults in the first version of the books.
 | A holder that repeated an unanswered order was told `ended`, and so never asked for the pairs that only the receiver had. | It is told of the doubt, and resumes the order once it has restored it. |
 | A look-up of a restored order said `running` for a moment, long after its deadline. | It says `catching_up` until the verdict is safe. |
 | A repeat of a ticket in doubt, while a link copied its archive, was parked and retried without end. | The doubt adds to the reasons to wait, and hides none. |
+| An end that lacked the link, or was alone, confirmed a lane's retiring. Its peer returned with the book, whose doubt nobody then cleared. | `retire` waits for both ends. An error does not do, as an idle client has no timer to repeat it. To drop the connection when a link appears would fail the client's other orders. |
+| An old disk, alone, heard the failure of an order that only its absent peer had. It dropped that as expired, since earlier orders of the epoch had. | It dates such a verdict with the epoch to come. |
+| Two old disks put a billed order in doubt, and look-ups said so while the store was down. | A look-up of a ticket in doubt waits for every store that is connected, and says `catching_up` if none answers. |

@@ -11,6 +11,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.tickets import BOOK_TICKETS
 from entlink.wire import client_messages as wire
 from tests.support.bills import agreed
+from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient
 from tests.support.tickets import (
     PEER,
@@ -282,3 +283,44 @@ def test_a_lane_is_retired_when_its_link_returns_after_the_retention_time(node, 
     cluster.run(32)
     assert {look_up(cluster, end, ticket_after(last)) for end in "ab"} == {"unknown"}
     assert not cluster.app(node).session.lanes.old
+
+
+@EITHER_END
+def test_a_billed_ticket_that_two_old_disks_lack_is_never_called_in_doubt(node):
+    cluster = with_a_book(node, stores=1)
+    cluster.run(5)
+    disks, order = copy_disks(cluster), place(cluster, node)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(6)
+    cluster.inject("kill", node, for_s=0.1)
+    cluster.run(3)
+    assert not cluster.app(node).session.lanes.old
+    restart(cluster, disks)
+    cluster.recorders[0].pause()
+    cluster.run(70)
+    assert {look_up(cluster, end, order.name) for end in "ab"} == {"catching_up"}
+    cluster.recorders[0].resume()
+    cluster.run(30)
+    assert {look_up(cluster, end, order.name) for end in "ab"} == {"fulfilled"}
+    assert [row.billed for row in bill(cluster).orders if row.order == order.name] == [True]
+    audited(cluster)
+
+
+def test_a_verdict_that_an_old_disk_hears_alone_outlasts_the_expiry_of_earlier_orders():
+    cluster = with_a_book("a", retention_s=5)
+    cluster.run(100)
+    assert end_at(cluster, "a").book.marks.forgotten_through
+    run_to_end(cluster, place(cluster, "a"))
+    cluster.run(0.1)
+    cluster.inject("kill_station", "a:b", for_s=1)
+    disks, order = copy_disks(cluster), place(cluster, "a")
+    cluster.run_until(lambda: recorded(cluster, records.Acknowledged, "a", order))
+    cluster.app("a").order("b", PROMPT)  # Its sync takes the other order to both disks.
+    cluster.run(0.01)
+    cluster.inject("kill", "b", for_s=130)
+    cluster.inject("unlink", "a>b", for_s=130, value=1)
+    cluster.run(0.1)
+    assert order.outcome.state == "failed"
+    restart(cluster, {"a": disks["a"]})
+    cluster.run(131)
+    assert {look_up(cluster, end, order.name) for end in "ab"} == {"failed"}

@@ -303,7 +303,7 @@ class StrayVerdict(Struct, frozen=True, array_like=True):
     submitted: int | None
     reason: Reason
     epoch: int
-    """The link's, at the time."""
+    """The link's at the time, or its next if the end was alone."""
 
 
 class StrayVerdicts(Struct, frozen=True, array_like=True, tag=87):

@@ -46,7 +46,9 @@ def ask_stores(
         then(None, False, now)
         return
     has_lost = any(
-        end.replica.lost_at > since or (end.config.is_peer_gone and not end.book.epoch)
+        end.replica.lost_at > since
+        or (end.config.is_peer_gone and not end.book.epoch)
+        or end.tickets.doubt_of(request.order)  # Two old disks may lack one that is billed.
         for end in (link.end for link in links)
         if origin_of(request.order) in (node, end.config.peer)
     )

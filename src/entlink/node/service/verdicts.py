@@ -80,7 +80,8 @@ class Verdicts:
         end, book, who = self._end, self._end.book, said.client or connection.client
         if said.outcome != "failed" or not said.reason or said.reason in REASONS_OF_ABSENCE:
             return
-        stray = StrayVerdict(said.order, who, said.opened, said.submitted, said.reason, book.epoch)
+        epoch = book.next_epoch if end.replica.is_alone else book.epoch  # later than the order's
+        stray = StrayVerdict(said.order, who, said.opened, said.submitted, said.reason, epoch)
         news = stray_verdicts.unexpired((stray,), book.marks.forgotten_through)
         if news and stray not in book.strays and not book.has(said.order):
             end.replica.save(StrayVerdicts(news), urgent=True)
