@@ -3,6 +3,7 @@
 import re
 import time
 from copy import deepcopy
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -62,9 +63,18 @@ def refusing(minute, reason=Reason.OVERLOADED, cause=None, pairs=0):
     return scrape(counters={"pairs": pairs * minute}, setbacks=[refused])
 
 
+COLLECTED_S = time.time()
+
+
+@pytest.fixture(autouse=True)
+def stopped_clock(monkeypatch):
+    """The cases are made when the tests are collected, which can be minutes before they run."""
+    monkeypatch.setattr("entlink.monitor.recorders.time", Mock(time=lambda: COLLECTED_S))
+
+
 def stores(store=None, **health):
     """The facts are the first recorder's. Its twin is sound."""
-    sound = StoreState("records.db", 95, 100, 1, {"a:b": int(time.time())}, 0, 0, None, 0)
+    sound = StoreState("records.db", 95, 100, 1, {"a:b": int(COLLECTED_S)}, 0, 0, None, 0)
     own = None if "trouble" in health else replace(sound, **store or {})
     return {
         "recorder.0": RecorderReading(Health(**{"twin": "recorder.1"} | health), own),

@@ -40,7 +40,7 @@ def test_a_new_station_is_soon_tried_again_however_late_the_old_one_answers(
 ):
     clock, tried_at_s = Clock(), []
 
-    def fork(part):
+    def fork(part, main):
         tried_at_s.append(clock.now_s)
         raise OSError("its link is in use")
 
@@ -53,7 +53,7 @@ def test_a_new_station_is_soon_tried_again_however_late_the_old_one_answers(
         return {"up": DeskAnswer(failing=parts.errors)}
 
     parts = fleet.Fleet(None, create_network(tmp_path, CHAIN), None, PartOptions(), pin=False)
-    monkeypatch.setattr(parts, "_fork", fork)
+    monkeypatch.setattr(fleet, "_fork", fork)
     monkeypatch.setattr(fleet.linux, "now_ns", lambda: int(clock.now_s * SECOND))
     monkeypatch.setattr(reload, "time", clock)
     monkeypatch.setattr(reload, "_ask_all", ask_all)
