@@ -196,6 +196,22 @@ def test_the_notice_waits_for_a_receiver_and_comes_once(node):
     assert len(notices(cluster)) == 1
 
 
+@EITHER_END
+@pytest.mark.parametrize(("doubts", "reason"), [(True, "in_doubt"), (False, None)])
+def test_a_receiver_that_knows_nothing_of_tickets_meets_no_new_reason(node, doubts, reason):
+    cluster, order = served_from_memory(node, timing=ON_ONE_MACHINE)
+    crash(cluster)
+    lose_the_holder(cluster, node)
+    cluster.run(5)
+    receiver = RawClient(cluster, PEER[node], "app")
+    receiver.send("accept", ref=1, senders=["*/*"], doubts=doubts)
+    receiver.send("resume", order=order.name, peer=node, through=PROMPT.pairs)
+    receiver.send("look_up", ref=2, order=order.name)
+    cluster.run(1)
+    said = [(each["state"], each.get("reason")) for each in receiver.of_type("status")]
+    assert said == [("unconfirmed", reason)] * 2
+
+
 def test_a_doubt_lasts_for_the_retention_time():
     cluster, order = served_from_memory("b", retention_s=30, timing=ON_ONE_MACHINE)
     crash(cluster)

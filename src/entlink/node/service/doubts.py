@@ -33,6 +33,9 @@ class DoubtedTickets:
         if not (self._is_party(connection, doubt) or self._clients.is_operator(connection)):
             return None
         found = client.Status(name, "unconfirmed", None, Reason.IN_DOUBT)
+        is_incoming, acceptance = origin_of(name) == self._end.config.peer, connection.acceptance
+        if is_incoming and acceptance and not acceptance.doubts:
+            found.reason = None  # A receiver that knows nothing of tickets may reject that reason.
         found.peer, found.receiver, found.doubted = self._end.config.peer, doubt.book.receiver, True
         return found
 
