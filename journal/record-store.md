@@ -118,3 +118,35 @@ A month's totals for 14,400 flows took 0.6 to 0.8 s on SQLite and 0.8 to 1.4 s o
 - The twins miss their target, which was estimated for one store from the cost of large batches. At 500 orders a second nothing is large: each order has its own page, span and hold total.
   Side by side, following the twin each minute instead of every 10 s saved 0.02 cores, and the rarer collections 0.01. The two also write 13 MB a second, at a page for each order and each note.
 - A row takes 390 bytes with its index, where the prototype's took 151. The prototype had no feed, no IDs, no checksums and a table of terms.
+
+## Why more recorders were slower
+
+On an idle machine of 32 cores, three recorders stored 19,763 orders a second in PostgreSQL and six only 16,977, with under two cores busy. Writers hold one lock from their first change to their commit, so that the feed's numbers
+are in the order of the commits. That lock was held for 90% of a run, so the rate is the inverse of the time for which an order holds it.
+
+A recorder joins its rows in a draft before its turn. But each order comes from both ends, mostly to two recorders at once, and the second then looked the row up and joined it again *within* its turn.
+More recorders make a longer queue, and so more drafts are overtaken. Leaving those repeats out had gained nothing above, probably because three cores were the limit then.
+
+The table adds one change in each row. Its first figures are from six drafts of 30,000 orders in all, which one process wrote in turn: the median of three runs, in each of two rounds.
+The last are from one run each of the benchmark, with six recorders and 240,000 orders on six cores. The machine's load was 30 to 55, so steps of under 20% are within the noise.
+
+| Change | µs in the lock for an order | Orders a second |
+|---|---|---|
+| None | 38 and 48 | 14,300 |
+| Leave out a plain row that another recorder has just stored, without a look-up | 32 and 42 | 13,300 |
+| Seal rows in the draft | 31 and 43 | 17,100 |
+| Copy new rows straight into their table, and not through a temporary one | 35 and 33 | 16,000 |
+| Read only the draft's own links among the others' changes, which else grow with the queue | 29 and 26 | 22,300 |
+
+| With 400,000 orders on six cores, alternately, at a load of 9 to 30 | Before | After |
+|---|---|---|
+| Three recorders, orders a second | 17,500 and 16,400 | 22,300 and 22,500 |
+| Their µs in the lock for an order | 51 and 55 | 33 and 33 |
+| Six recorders, orders a second | 12,500 | 20,000, and 22,200 in a later run |
+| Their µs in the lock for an order | 72 | 41 and 39 |
+
+**The rate still does not grow past three recorders.** Of the 39 µs, 15 go to copying the new rows into the table and its indexes, 10 to finding what has been overtaken, 5 to numbering and counting in Python, and 9 to notes, changed rows and the commit.
+So one lock cannot give more than about 65,000 orders a second, even if only the copy were left in it.
+
+To go further, rows must be written outside the lock, which we have not tried. A lock for each link would not help, as any two recorders' batches share some link.
+Writers would have to lock single names, and reserve their numbers in a short turn. The feed would then stop before the oldest number that is not committed, and a span would have to wait for the rows that it vouches for.
