@@ -1,5 +1,7 @@
 """The record stores make up for what both of a link's disks have lost, and hold no order up."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from entlink.client.book import OrderBook
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.search.double_crashes import with_lanes
 from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.timing import Timing
@@ -266,3 +269,9 @@ def test_a_repeated_id_finds_an_order_that_only_a_store_has():
         restart(cluster, dict.fromkeys("ab"))
         cluster.run(3)
     assert len(bill(cluster).orders) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_holder_is_heard_though_its_node_returns_after_its_order_has_expired():
+    case = with_lanes(Random("lanes/537"), case_of(537, "revivals", False))
+    assert run_case(case).failures == []
