@@ -486,7 +486,7 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 | A double crash excused doubt, `history_lost`, false voids and pairs never made, for any earlier ticket. | An order that both disks had held for 18 s could be called in doubt. | The crash must begin before 3 calm seconds have followed the order's end, unless both disks were lost. tests/audit/test_tickets.py forges two cases. |
 | One doubt let the search accept any gap on its link. | Gaps that a planted fault made 10 s too long. | Gaps must end within 5 s of the last fault. In about 400 seeds with such gaps, the latest ended 2 s after it. |
 | Two old disks on one link excused `in_doubt` on every link. | A lane that is never retired on a sound link. | Only the ticket's own link counts. |
-| The expected failure for a flood after light traffic was deleted, as its four lives could pass by luck. | 16 lives have 16 failures where 1.4 are stated. Before, they had 186. | It is back, and pools its lives. |
+| The expected failure for a flood after light traffic was deleted, as its four lives could pass by luck. | 16 lives have 16 failures where 1.4 are stated. Before, they had 185. | It is back, and pools its lives. |
 | The test of a sudden flood audited one of its twelve lives. | Nothing. | It audits all. |
 | The mix 9028 got syncs of 16 ms in place of 8. | At 8 ms six lives of six get `share_denied`. Before, five did, and the test ran the sixth. The link now fulfils about 150 orders where it fulfilled one. | That mix is an expected failure. |
 | A short measured order has 1.7 times its usual time, which has halved. | Nothing, as each deadline is tighter in milliseconds. But the expected failure at 1.3 no longer showed a low chance, as no order can make that deadline. | It has 1.6 times, and that expected failure is gone. The test of the seal gained deadlines that some orders meet. |
