@@ -489,7 +489,7 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 | The expected failure for a flood after light traffic was deleted, as its four lives could pass by luck. | 16 lives have 16 failures where 1.4 are stated. Before, they had 185. | It is back, and pools its lives. |
 | The test of a sudden flood audited one of its twelve lives. | Nothing. | It audits all. |
 | The mix 9028 got syncs of 16 ms in place of 8. | At 8 ms six lives of six get `share_denied`. Before, five did, and the test ran the sixth. The link now fulfils about 150 orders where it fulfilled one. | That mix is an expected failure. |
-| A short measured order has 1.7 times its usual time, which has halved. | Nothing, as each deadline is tighter in milliseconds. But the expected failure at 1.3 no longer showed a low chance, as no order can make that deadline. | It has 1.6 times, and that expected failure is gone. The test of the seal gained deadlines that some orders meet. |
+| A short measured order has 1.7 times its usual time, which has halved. | Nothing, as each deadline is tighter in milliseconds. But the expected failure at 1.3 no longer showed a low chance, as no order can make that deadline. | It has 1.6 times, and that expected failure is gone. The test of the seal traded its two shortest deadlines, which no order met, for longer ones. |
 
 ### Accepted
 
@@ -502,6 +502,7 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 | Two regression tests have deadlines of 1,100 ms. | The test of filing fails when either rule that keeps its order open is removed. The other got no fault. |
 | The tests of the general review, of one stall and of key renewal were replaced. | Their successors catch a flat order that is not shared, lateness that fades ten times too slowly, and a key that is used twice as long. |
 | The independent check excuses notices, restored rows and an echo that a lost disk took. | These were only read, against the promises. Its own forgeries show that notices, `history_lost` and restored rows need the crash. |
+| The audit allows an early `unconfirmed` once the receiver's node has been without the requester's for the retention time. Checks 1.4 and 1.16 allow a ticket whose first crash came before its order. | These were only read. The first needs that very removal for the whole time, and the second needs a double crash and a mark of doubt. |
 | A second long run has heirs, and leaves the other timed rules to the first. | No run with heirs enforced those before. |
 
 ### What is left
@@ -511,3 +512,4 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 - **Check 11.3 judges only a link's first gap after a doubt,** and is undecided if an application there was killed. The search is stricter.
 - **`bench --virtual --delays` is tested only with orders that have their own IDs.** On tickets its author found hand-overs 5% too short.
 - **The legs of groups lost checks O1 to O6, O13 and O14** when the check of lost hosts was merged. CI ran neither form.
+- **A returned holder can go unheard after a long removal.** The known issues have it. Its expected failure rests on one seed, so a change to the messages can make it pass.
