@@ -78,7 +78,8 @@ def _may_be_in_doubt(pair: dict, order: Order, history: History) -> bool:
         fault["action"] in SILENCES and fault["end"] - fault["t"] >= LONG_SILENCE for fault in parts
     )
     is_hidden = not restarted.isdisjoint(order.link.split(":")) and (len(restarted) > 1 or silenced)
-    is_hidden |= may_be_in_doubt(order, history)  # The first crash may precede a ticket's order.
+    if pair.get("in_doubt") and not is_hidden:  # The first crash may precede a ticket's order.
+        is_hidden = may_be_in_doubt(order, history)
     return pair.get("in_doubt", False) and (is_hidden or not history.faults_known)
 
 
