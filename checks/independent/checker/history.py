@@ -1,6 +1,7 @@
 """The records, arranged by order and by end."""
 
-from bisect import bisect
+import math
+from bisect import bisect, bisect_right
 from collections import defaultdict
 from copy import copy
 from dataclasses import dataclass, field
@@ -245,6 +246,21 @@ class History:
 
     def lives(self, node: str, app: str) -> list[Client]:
         return [client for client in self.clients if (client.node, client.app) == (node, app)]
+
+    @cached_property
+    def _served(self) -> dict[str, list[tuple[int, int]]]:
+        """By link, when each acknowledged order was placed and answered."""
+        served = defaultdict(list)
+        for order in self.orders + self.forgotten:
+            if order.answer == "acknowledged":
+                served[order.link].append((order.submit["t"], order.placing["t"]))
+        return {link: sorted(times) for link, times in served.items()}
+
+    def has_served(self, link: str, start: int, end: int) -> bool:
+        """Whether an order was placed and acknowledged between these times."""
+        times = self._served.get(link, [])
+        between = range(bisect_right(times, (start, math.inf)), bisect_right(times, (end, 0)))
+        return any(times[at][1] < end for at in between)
 
     def faults_during(self, link: str, clock: str, start: int, end: int) -> list[dict]:
         """Faults on another clock might have been at any time."""

@@ -78,16 +78,11 @@ def unused(history: History) -> dict[str, list[dict]]:
 
 def restarted_together(link: str, history: History, faults: list[dict], since: int = 0) -> bool:
     """Or one before an acknowledgement had shown that the other had caught up."""
-    served = [
-        (order.submit["t"], order.placing["t"])
-        for order in history.orders + history.forgotten
-        if order.link == link and order.answer == "acknowledged"
-    ]
     restarts = [fault for fault in faults if fault["action"] in RESTARTS]
     lead, follower = ([f for f in restarts if f["target"] == end] for end in link.split(":"))
     pairs = (sorted((a, b), key=lambda fault: fault["t"]) for a in lead for b in follower)
     return any(
-        not any(first["end"] < placed and answered < second["t"] for placed, answered in served)
+        not history.has_served(link, first["end"], second["t"])
         for first, second in pairs
         if max(first["end"], second["end"]) >= since
     )
