@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from . import odds
 from .findings import Findings
-from .history import FROZEN, MS, SECOND, History, Order
+from .history import FROZEN, MS, RESTARTS, SECOND, Client, History, Order
 from .tickets import may_be_in_doubt
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
@@ -103,7 +103,17 @@ def _could_not_run(order: Order, outcome: dict, history: History) -> bool:
         return True
     # Nor can a successor that its dead node has kept from asking until then.
     asked = (entry["t"] for entry in order.requester["resumed"] if entry["client"] is client)
-    return min(asked, default=0) > order.deadline
+    return min(asked, default=0) > order.deadline or _could_not_take_over(order, client, history)
+
+
+def _could_not_take_over(order: Order, client: Client, history: History) -> bool:
+    """A successor holds an order only once both ends know, so not while one of them is down."""
+    taken = (entry["t"] for entry in order.requester["took_over"] if entry["client"] is client)
+    faults = history.faults_during(order.link, client.clock, order.deadline, order.deadline)
+    is_an_end_down = any(
+        fault["action"] in RESTARTS and fault["target"] in order.link.split(":") for fault in faults
+    )
+    return client is not order.client and min(taken, default=0) > order.deadline and is_an_end_down
 
 
 def _unanswered_in_good_time(history: History, findings: Findings) -> None:
