@@ -11,6 +11,7 @@ SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
 HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload", "recalibrate")
 """These faults end no process."""
 STANDS_STILL = 600 * MS  # by when a node that is being paused surely does
+GIVES_UP_WITHIN = 100 * MS  # a timer and a turn of the event loop, on a busy machine
 
 REASONS = {
     *("fidelity_unreachable", "too_few_qubits", "hopeless", "overloaded", "over_share"),
@@ -107,13 +108,19 @@ def _could_not_run(order: Order, outcome: dict, history: History) -> bool:
 
 
 def _could_not_take_over(order: Order, client: Client, history: History) -> bool:
-    """A successor holds an order only once both ends know, so not while one of them is down."""
-    taken = (entry["t"] for entry in order.requester["took_over"] if entry["client"] is client)
-    faults = history.faults_during(order.link, client.clock, order.deadline, order.deadline)
-    is_an_end_down = any(
-        fault["action"] in RESTARTS and fault["target"] in order.link.split(":") for fault in faults
+    """A take-over needs both ends. Without the peer, `resume` gives up at the deadline."""
+    taken, given_up = (
+        [entry["t"] for entry in order.requester[kind] if entry["client"] is client]
+        for kind in ("took_over", "detached")
     )
-    return client is not order.client and min(taken, default=0) > order.deadline and is_an_end_down
+    peer = order.submit["peer"]
+    faults = history.faults_during(order.link, client.clock, order.deadline, order.deadline)
+    return (
+        client is not order.client
+        and min(taken, default=0) > order.deadline
+        and any(at <= order.deadline + GIVES_UP_WITHIN for at in given_up)
+        and any(fault["action"] in RESTARTS and fault["target"] == peer for fault in faults)
+    )
 
 
 def _unanswered_in_good_time(history: History, findings: Findings) -> None:
