@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from entlink.model.incarnations import UNMOVED, LinkParties, Parties
 from entlink.model.names import link_name
+from entlink.model.orders import Limits
 from entlink.model.physics import Calibration
 from entlink.model.processor import ProcessorSettings
 
@@ -79,6 +80,7 @@ class ApplicationConfig(Struct, frozen=True):
     """Its ID, which its new orders carry. No other application of that name has it."""
     first_id: int = 0
     """The lowest that its orders have. It differs only for an application from before 0.6.0."""
+    limits: Limits | None = None
 
     def owns(self, id: int) -> bool:
         return self.first_id <= id <= self.id

@@ -245,6 +245,18 @@ class Cause(StrEnum):
     """The room is left for newcomers."""
 
 
+LimitName = Literal["max_share", "max_duration"]
+
+
+class Limits(Struct, frozen=True, array_like=True):
+    """The most that a link promises one application at one of its ends."""
+
+    max_share: float = 1.0
+    """Of the link's time, and of its qubits for long holds."""
+    max_duration_ms: float = math.inf
+    """Of a deadline, a hold or a window."""
+
+
 class CounterOffer(Struct, frozen=True):
     """A nearby order that the link would admit."""
 
@@ -262,6 +274,8 @@ class Quote(Struct, frozen=True):
     counter_offers: tuple[CounterOffer, ...] = ()
     cause: Cause | None = None
     """Where the reason has several, the one that applies."""
+    limit: LimitName | None = None
+    """With the cause `share`: the operator's limit that stands in the way, if one does."""
 
 
 class Lost(Struct, frozen=True, order=True, forbid_unknown_fields=True):
