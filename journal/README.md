@@ -30,6 +30,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [What the record store and the fixes cost](cost-of-the-record-store.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What tickets, the flat path and one pace gained together](figures-with-tickets.md)
 - [IDs that a client makes up](made-up-ids.md)
 - [Restarts, copies and crowds](restarts-copies-and-crowds.md)

@@ -8,6 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from entlink.lab.bench import time_use
 from entlink.lab.bench.ending import SETTLE_S
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.footprint import SAMPLE_EVERY_S, measure_footprint
@@ -170,11 +171,12 @@ class ReplayStage:
             nodes_s = sum(by_part.values()) - stations_s - recorders_s
             return time.monotonic(), nodes_s, stations_s, recorders_s, self._pool.cpu_s()
 
-        before = read()
+        before, counts = read(), time_use.count(self.supervisor.pids())
         yield
         span_s, *cpu_s = (end - start for start, end in zip(before, read(), strict=True))
         cores = (each / span_s for each in cpu_s)
         usage.node_cores, usage.station_cores, usage.recorder_cores, usage.generator_cores = cores
+        usage.time_use = time_use.between(counts, time_use.count(self.supervisor.pids()))
         usage.memory_mb = self.supervisor.memory_mb()
         usage.processes = len(self.supervisor.pids())
 

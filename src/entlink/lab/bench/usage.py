@@ -6,6 +6,7 @@ from entlink.lab.bench.footprint import Footprint
 from entlink.lab.bench.host_faults import HostOutage
 from entlink.lab.bench.leftovers import Leftovers
 from entlink.lab.bench.load.generator import LoadProgress
+from entlink.lab.bench.time_use import TimeUse
 
 SHORTEST_WINDOW_S = 1.0
 """CPU is measured up to the last order, but for no less than this."""
@@ -25,6 +26,7 @@ class Usage(Struct):
     station_cores: float = 0.0
     recorder_cores: float = 0.0
     generator_cores: float = 0.0
+    time_use: TimeUse | None = None
     memory_mb: float = 0.0
     processes: int = 0
     samples: dict[int, UsageSample] = {}

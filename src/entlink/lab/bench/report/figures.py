@@ -23,6 +23,7 @@ from entlink.lab.bench.report.shares import (
 from entlink.lab.bench.report.spread import Spread, spread
 from entlink.lab.bench.report.timeline import Minute, timeline
 from entlink.lab.bench.settings import Settings
+from entlink.lab.bench.time_use import TimeUse
 from entlink.lab.bench.usage import SHORTEST_WINDOW_S, Usage
 from entlink.lab.scenario import Fault, Scenario
 from entlink.model.time import MS, SECOND
@@ -78,6 +79,8 @@ class Figures(Struct, kw_only=True):
     seconds: float
     processes: int | None = None
     cores: Cores | None = None
+    time_use: list[TimeUse] = []
+    """For each machine."""
 
     orders: FulfilledShares
     possible_stored_orders: FulfilledShares
@@ -218,6 +221,7 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
         round(sum(usage.recorder_cores for usage in usages), 3),
     )
     figures.service_cores = round(cores.nodes + cores.stations + cores.recorders, 3)
+    figures.time_use = [usage.time_use for usage in usages if usage.time_use]
     figures.service_memory_mb = round(sum(usage.memory_mb for usage in usages), 1)
     figures.processes = sum(usage.processes for usage in usages)
     startups = [round(usage.startup_s, 2) for usage in usages if usage.startup_s is not None]

@@ -1,0 +1,68 @@
+# Where the time goes
+
+**The waits are within 1.2 to 1.9 times their limit. The CPU time is about five times its limit, and a full machine leaves a fifth of its CPUs idle while its nodes queue for one.**
+
+`python -m benchmarks.where OUT` makes these tables from a replay's output. The phases come from the applications' own records, and the CPUs' times from the kernel.
+`perf` divided the busy time, from two seconds in the middle of each run. These are single runs of 55c7cffb with seed 7301, on one virtual machine of 32 cores, with folders in memory. Every audit was clean.
+
+## How long it took, and the limit
+
+| Run | Measured | Limit | Ratio | How the limit was counted |
+|---|---|---|---|---|
+| `town`, `prompt`'s wait at p50 and p99 | 5.5 and 10.8 ms | 4.2 and 9.2 | 1.3, 1.2 | The same orders with `--virtual --ideal`, which has the same photons, delays and disks, and hardly any CPU time. |
+| `tidewater`, a set's wait | 19.4 and 174 ms | 17.0 and 160 | 1.1, 1.1 | the same |
+| `tidewater`, a single pair's wait | 4.0 and 73 ms | 2.1 and 70 | 1.9, 1.0 | the same |
+| `tidewater --load 10`, orders a second | 2,786 | 3,938 | 1.4 | the same, so this is what the links allow |
+| `swarm`, orders a second | 2,766 | 6,000 | 2.2 | all that are offered |
+| `tidewater`, the service's CPU time for an order | 8.5 ms | 1.7 | **5** | An order needs 13 wake-ups, and one that only notes a message [costs 133 µs](flat-path.md). |
+
+The 13 are the order, the herald, the receiver's word, the verdict and the release at one node; the lead's word, the herald, the acknowledgement, the verdict and the release at the other; and two arms and a timer at the station.
+That limit leaves out the admission, key streams and idle nodes, so no design would reach it.
+
+## The phases of an order
+
+Each cell has milliseconds at p50, p90 and p99, for fulfilled orders.
+
+| Run and kind | Application late | Until the answer | Until the last pair | Until the outcome | Whole wait |
+|---|---|---|---|---|---|
+| `town`, `prompt` | 0.1, 0.2, 0.7 | 3.0, 3.7, 4.5 | 1.1, 2.2, 4.5 | 1.2, 1.6, 2.2 | 5.5, 7.4, 10.8 |
+| its limit | 0 | 2.0, 2.7, 2.9 | 1.0, 2.2, 4.3 | 1.1, 1.4, 1.6 | 4.2, 6.1, 9.2 |
+| `tidewater`, `sense` | 0.1, 0.3, 2.4 | 2.0, 2.8, 46 | 17, 81, 162 | 0.6, 1.1, 3.2 | 19, 88, 174 |
+| its limit | 0 | 0.7, 0.9, 74 | 16, 82, 151 | 0.4, 0.6, 0.6 | 17, 86, 160 |
+| `--load 10`, `sense` | 0.1, 1.0, 3.5 | 7.1, 41, 72 | 52, 93, 155 | 1.7, 7.5, 23 | 70, 120, 174 |
+| its limit | 0 | 0.8, 45, 88 | 58, 108, 165 | 0.5, 0.6, 0.7 | 71, 127, 176 |
+| `swarm`, `set` | 0.2, 1.3, 4.6 | 5.3, 12, 29 | 1.4, 4.2, 9.8 | 1.9, 7.2, 18 | 10, 21, 42 |
+| `exchange --load 3`, `sense` | 0.2, 1.7, 4.4 | 31, 118, 144 | 11, 41, 73 | 5.1, 15, 39 | 62, 140, 175 |
+
+**Why the last were last.** The slowest 1% of `town`'s `prompt` orders took 14.1 ms, of which 8.0 went before the answer, where the limit has 6.3. Orders with no ticket wait for a disk there, and others for their link's turn.
+The metro's slowest 1% spent 173 of 185 ms waiting for photons. Those of `swarm` spent 53 of 58 ms before the answer or after the last pair, where an order only needs CPUs.
+
+## What the machine did
+
+| | `town` | `tidewater` | `--load 10` | `--load 40` | `swarm` | `exchange --load 3` |
+|---|---|---|---|---|---|---|
+| Orders a second | 793 | 469 | 2,786 | 2,380 | 2,766 | 4,284 |
+| Refused for `cpu` | 0 | 0 | 34% | 90% | 49% | 29% |
+| Heralds a second | 24,000 | 10,000 | 74,000 | 127,000 | 39,000 | 31,000 |
+| CPUs idle | 79% | 83% | **21%** | **19%** | **22%** | **22%** |
+| Withheld by the host | 0.7% | 1.0% | 0.5% | 1.1% | 11% | 0.6% |
+| Nodes running, cores | 4.7 | 3.1 | 16.4 | 16.6 | 14.8 | 17.4 |
+| Nodes queued for a CPU, cores | 0.06 | 0.01 | **41** | **43** | **28** | **26** |
+| Nodes' runs for each order, and µs each | 30, 203 | 20, 336 | 21, 277 | 23, 309 | 18, 290 | 11, 372 |
+| Stations, cores | 0.9 | 0.7 | 3.1 | 3.2 | 3.0 | 2.8 |
+| Applications and the supervisor, cores | 0.8 | 0.6 | 3.6 | 4.2 | 3.3 | 3.8 |
+| Log writers and recorders, cores | 0.3 | 0.2 | 1.0 | 1.1 | 0.9 | 1.0 |
+| Of the busy time: the interpreter | 66% | 67% | 68% | 67% | 58% | 64% |
+| codecs, the cipher and other C | 12% | 11% | 12% | 13% | 17% | 16% |
+| sending and receiving | 13% | 11% | 10% | 9% | 14% | 12% |
+| sleeping and waking | 6% | 5% | 5% | 5% | 8% | 5% |
+| files | 2% | 2% | 2% | 1% | 1% | 1% |
+
+An earlier run of `town`, from which the host withheld 18.5% of the CPU time, fulfilled 96.4% of its stored orders, and `prompt` waited 9.0 and 47 ms.
+
+## What follows
+
+1. **A full machine waits as well as works.** Forty nodes stand in the run queues while six CPUs idle, and that lateness is what makes it shed. So change how processes get CPUs first.
+2. **The rest is too much to do,** and two thirds of it is the interpreter. Give each order fewer wake-ups and less code: the admission, the heralds and the steps after the last pair.
+3. **The answer is the one phase that is well above its limit on a calm machine,** at 2.0 ms against 0.7. That is the admission again.
+4. Disks and the tail of the waits are not worth work now.

@@ -1,0 +1,98 @@
+"""Where one machine's CPU time went during a replay, as the kernel counted it."""
+
+import os
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from entlink.runtime import linux
+from entlink.runtime.config.network import RECORDER_PREFIX, is_hardware
+
+TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+
+
+class Use(Struct):
+    """Of all threads with one job. Times are in cores: seconds for each second."""
+
+    running: float = 0
+    queued: float = 0
+    """Ready to run, and waiting for a CPU."""
+    runs_per_s: float = 0
+    """How often one of them got a CPU."""
+
+
+class TimeUse(Struct, frozen=True):
+    """The shares are of the CPUs that the replay may use, whoever used them."""
+
+    cpus: int
+    shares: dict[str, float]
+    jobs: dict[str, Use]
+
+
+class Counts(NamedTuple):
+    at_s: float
+    ticks: dict[str, int]
+    threads: dict[int, tuple[str, list[int]]]
+    """Each thread's job, with its nanoseconds running and queued, and its runs."""
+
+
+def count(parts: Mapping[str, int]) -> Counts:
+    """`parts` has each part's first process. This process's other descendants are applications."""
+    jobs = dict.fromkeys(linux.family_of(os.getpid())[1:], "applications and supervisor")
+    for part, first in parts.items():
+        jobs |= dict.fromkeys(linux.family_of(first), _job_of(part))
+    threads = {}
+    for pid, job in jobs.items():
+        with suppress(OSError):  # The process has ended.
+            for task in Path(f"/proc/{pid}/task").iterdir():
+                is_writer = job == "nodes" and int(task.name) != pid
+                counts = [*map(int, (task / "schedstat").read_bytes().split())]
+                threads[int(task.name)] = "nodes' writers" if is_writer else job, counts
+    return Counts(time.monotonic(), _ticks(), threads)
+
+
+def between(before: Counts, after: Counts) -> TimeUse:
+    span_s, cpus = after.at_s - before.at_s, len(os.sched_getaffinity(0))
+    jobs: dict[str, Use] = {}
+    for thread, (job, counts) in after.threads.items():
+        earlier = before.threads.get(thread, (job, [0, 0, 0]))[1]
+        ran, queued, runs = (
+            (now - then) / span_s for now, then in zip(counts, earlier, strict=True)
+        )
+        use = jobs.setdefault(job, Use())
+        use.running += ran / 1e9
+        use.queued += queued / 1e9
+        use.runs_per_s += runs
+    shares = {
+        state: round((ticks - before.ticks[state]) * TICK_S / span_s / cpus, 4)
+        for state, ticks in after.ticks.items()
+    }
+    return TimeUse(cpus, shares, jobs)
+
+
+def _job_of(part: str) -> str:
+    if part.startswith(RECORDER_PREFIX):
+        return "recorders"
+    return "stations" if is_hardware(part) else "nodes"
+
+
+def _ticks() -> dict[str, int]:
+    """It is empty if the kernel hides them."""
+    own = {f"cpu{cpu}" for cpu in os.sched_getaffinity(0)}
+    try:
+        rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    except OSError:
+        return {}
+    columns = zip(*(map(int, row[1:9]) for row in rows if row[0] in own), strict=True)
+    user, nice, kernel, idle, disk, hard, soft, withheld = map(sum, columns)
+    return {
+        "user": user + nice,
+        "kernel": kernel + hard + soft,
+        "waiting for a disk": disk,
+        "idle": idle,
+        "withheld": withheld,
+    }
