@@ -147,3 +147,11 @@ def test_each_route_loses_at_its_own_rate_when_datagrams_go_a_few_at_a_time():
     for route in routes * 20_000:
         lost[route] -= len(impairment.apply(numbered(2, route), START))
     assert list(lost.values()) == pytest.approx([800, 4720, 0], rel=0.12)
+
+
+@pytest.mark.parametrize("target", ["*", "a", "b", "c", "b:a", "a:c", "a>b", "a>*", "*>b", "c>*"])
+def test_a_fault_that_a_part_leaves_out_would_have_hit_none_of_its_datagrams(target):
+    fault = Fault(0, "cut", target, 1)
+    of_a_and_b = [PATHS[path] for path in PATHS if path != "a>c"]
+    is_hit = any(not make(fault, node=n).apply([(route, b"x")], START) for n, route in of_a_and_b)
+    assert fault.may_touch({"a", "b"}) == is_hit

@@ -1,7 +1,7 @@
 """A schedule of injected faults, and which of them are in force at a given time."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from msgspec import Struct
 
@@ -36,6 +36,11 @@ class Fault(Struct, frozen=True):
     def covers_link(self, link: str) -> bool:
         a, colon, b = self.target.partition(":")
         return link_name(a, b) == link if colon else self.target == EVERYTHING
+
+    def may_touch(self, nodes: Container[str]) -> bool:
+        """Whether it can act on these nodes, or on a link between two of them."""
+        names = self.target.replace(">", ":").split(":")
+        return self.action == UNREACHABLE or all(n == EVERYTHING or n in nodes for n in names)
 
 
 class Timeline:

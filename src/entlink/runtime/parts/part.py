@@ -8,7 +8,7 @@ import random
 import signal
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 import msgspec
@@ -20,6 +20,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import PROCESSOR_PREFIX, RECORDER_PREFIX, is_hardware, is_node
+from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
 from entlink.runtime.io.impairment import Impairment
@@ -121,6 +122,8 @@ class _Part:
         self._supervisor = supervisor
         self._signals: set[int] = set()
         self._reload_error: str | None = None
+        self._schedule: FaultSchedule | None = None
+        self._near: set[str] = set()
         self._timeline = Timeline((), 0)
         self._host: CoreHost | None = None
 
@@ -252,6 +255,7 @@ class _Part:
             log.error("kept the old configuration: %s", error)
             return str(error)
         log.info("reloaded")
+        self._read_schedule(host)
         return None
 
     def _read_schedule(self, host: CoreHost) -> None:
@@ -259,7 +263,11 @@ class _Part:
         if path is None or not exists(path):
             return
         schedule = files.read(path, FaultSchedule)
-        seed = self._options.seed
+        nodes = self._nodes_near() if schedule.faults else ()
+        schedule.faults = [fault for fault in schedule.faults if fault.may_touch(nodes)]
+        if schedule == self._schedule:
+            return
+        self._schedule, seed = schedule, self._options.seed
         if host.udp:
             host.udp.impairment = Impairment(
                 schedule.faults,
@@ -270,6 +278,14 @@ class _Part:
         self._timeline = Timeline(schedule.faults, schedule.start_ns)
         own = [fault for fault in schedule.faults if fault.action in HARDWARE_ACTIONS]
         host.follow(Timeline(own, schedule.start_ns))
+
+    def _nodes_near(self) -> Container[str]:
+        """Following every fault of a large network would be most of a part's work."""
+        if self._name.startswith((RECORDER_PREFIX, PROCESSOR_PREFIX)):
+            return ()
+        with contextlib.suppress(NetworkError):  # The part is being removed.
+            self._near = {*load_neighbourhood(self._layout, self._name).nodes}
+        return self._near
 
     def _skew_ns(self) -> int:
         return self._timeline.skew_ns(self._name, linux.now_ns())
