@@ -10,8 +10,8 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, SECOND, US
 from entlink.policy import policies
 from entlink.policy.admission import PLACES, Admission
+from entlink.policy.calendar import FOR_SMALL_FLOWS
 from entlink.policy.job import Job
-from entlink.policy.reserve import FOR_SMALL_FLOWS
 from tests.support.virtual import SENSING, link
 
 NOW = 100 * SECOND
@@ -150,7 +150,8 @@ def test_long_orders_of_any_kinds_leave_a_newcomer_the_reserve(seed):
         for part in 0.72, 0.5, 0.3, 0.15, 0.08, 0.04, 0.02, 0.01, 0.005:
             policy.admit(job(terms_for(part), f"a/{flow}"), NOW)
     queued = sum(entry.work.time[0] / (entry.expires - NOW) for entry in policy.queue.entries)
-    assert sum(policy.booked("")) + queued < 0.75 + 7.5 / 3600  # The reserve may be lent for 30 s.
+    booked = sum(claim.amount for claim in policy.calendar.times(NOW))
+    assert booked + queued < 0.75 + 7.5 / 3600  # The reserve may be lent for 30 s.
     assert policy.admit(job(key(500, 20_000), "a/new"), NOW).reason is None
 
 

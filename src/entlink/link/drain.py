@@ -22,7 +22,7 @@ from entlink.model.orders import Terms
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy.booking_admission import BOOKING_NS
+from entlink.policy.bookings import BOOKING_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Draining
 from entlink.wire.records import Drains, Epoch, Record, Ticket

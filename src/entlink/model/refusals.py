@@ -1,7 +1,7 @@
 """Refusals that need no look at the schedule."""
 
 from entlink.model.limits import ANSWER_PATIENCE_NS
-from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.orders import MAX_DEADLINE_MS, Cause, LimitName, Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
 
 _RETRY_AFTER_MS = {
@@ -32,3 +32,8 @@ def kept_waiting(terms: Terms) -> Quote:
 def too_busy(wait_ns: int) -> Quote:
     """It names no late time to retry, as the overload may be over by then."""
     return Quote(0.0, Reason.OVERLOADED, min(wait_ns, 2 * SECOND) // MS + 1.0, cause=Cause.CPU)
+
+
+def over_limit(limit: LimitName, wait_ns: float | None = None) -> Quote:
+    retry_ms = None if wait_ns is None else min(wait_ns // MS + 1.0, MAX_DEADLINE_MS)
+    return Quote(0.0, Reason.OVER_SHARE, retry_ms, cause=Cause.SHARE, limit=limit)

@@ -12,16 +12,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Cause, Quote
+from entlink.model.orders import Cause, Limits, Quote
 from entlink.model.physics import Calibration
 from entlink.model.reservation import Place
 from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, standing_admission, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
+from entlink.policy.calendar import Claim
 from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
-from entlink.policy.holding import costs_of_holds, takes_reserved_qubits, takes_the_reserve
+from entlink.policy.holding import costs_of_holds, takes_the_reserve
 from entlink.policy.job import Job
 from entlink.policy.lobby import Wait, last_chance
 from entlink.policy.margins import BARE, CALM_LOAD, EASY, MOST_CONFIDENT, NARROW, TIGHT, worth_at
@@ -75,6 +76,8 @@ class Admission(Schedule):
             self._shares.unseat(job, now)
 
     def quote(self, job: Job, now: int) -> Quote:
+        if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
+            return refusal
         if job.terms.periods:
             return self._judge_standing(job, now).quote
         if self.standing.is_stale:
@@ -87,6 +90,9 @@ class Admission(Schedule):
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
+        if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
+            self.lobby.waits.pop(job, None)
+            return refusal
         if job.terms.periods:
             return self._admit_standing(job, now)
         if self.standing.is_stale:
@@ -168,7 +174,9 @@ class Admission(Schedule):
         entry.allowance = 1 - job.terms.confidence
         self.follow_holds(now)
         costs = costs_of_holds(self, entry, self._shares.is_modest(flow), now) if has_lapsed else []
-        if costs is None or (has_lapsed and takes_reserved_qubits(self, entry, now)):
+        if costs is None or (
+            has_lapsed and not self.calendar.has_qubits(entry, self.reserve_for(job), now)
+        ):
             return False
         self._take(job, flow, Judgement(0, None, entry, changes, costs=costs), now)
         return True
@@ -230,13 +238,20 @@ class Admission(Schedule):
             return standing_admission.before_the_turns(self, job, now) or judgement
         return judgement
 
+    def _beyond_limits(self, job: Job, limits: Limits, now: int) -> Quote | None:
+        """Terms that the hardware cannot serve are refused for that instead."""
+        terms = job.terms
+        if explanations.impossible(self.link, terms):
+            return None
+        plan, claim = self.plan(job, TIGHT), Claim(job.flow, self.part_of(job), job.deadline, now)
+        holds = plan.fullest(plan.pairs, plan.alone) if plan.kept_ns > NEWCOMER_WAITS_NS else []
+        held, lasts_ns = sum([n for _, n in holds]), max(terms.deadline_ns, terms.hold_ns)
+        return self.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
+
     def _note(self, job: Job, now: int) -> Flow:
         """Charge the flow for the job's time at the head of the queue, and for its qubits' time."""
         plan = self.plan(job, worth_at(self._shares.load))
-        cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
-            plan.recipe
-        )
-        cost_ns *= not (job.terms.periods or is_booking(job.terms))
+        cost_ns = 0.0 if job.terms.periods or is_booking(job.terms) else plan.cost_ns
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
     def _charge_for_timed_set(self, entry: Entry, now: int) -> None:
@@ -244,6 +259,7 @@ class Admission(Schedule):
         job, shares = entry.job, self._shares
         flow, used_ns = shares.seated[job], starts.used_ns(entry, now)
         if job.group:
+            self.calendar.charge(job, used_ns)
             shares.charge(flow, used_ns, starts.held_ns(entry), self._capacity, now)
         is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
         shares.timed_set_ended(job, flow, used_ns, is_last, now)
@@ -266,6 +282,8 @@ class Admission(Schedule):
             shut_ns = shuts_out_ns(self, self._shares, entry, flow, now)
             time_ns = entry.time[0] if job.starts is None else entry.work.time[0]
             self._shares.took(flow, time_ns, shut_ns, until, now, pays_later=bool(job.group))
+            if job.limits and not job.group:
+                self.calendar.charge(job, entry.plan.cost_ns)
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
@@ -290,6 +308,8 @@ class Admission(Schedule):
         return quote
 
     def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
+        if job.limits and self._beyond_limits(job, job.limits, now):
+            return None
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance
 

@@ -1,7 +1,7 @@
 """The admission of a long measured order. It gets in if all of these hold.
 
 1. The time that other bookings leave gives it its chance.
-2. It leaves the reserve, and is within its flow's share.
+2. It fits in the link's calendar, and is within its flow's share.
 3. Every queued order keeps its chance beside its line.
 """
 
@@ -9,20 +9,17 @@ import math
 from functools import partial
 
 from entlink.model.orders import Cause, Terms
-from entlink.model.time import MS, SECOND
-from entlink.policy.bookings import ROUND_NS, BookingLine
+from entlink.model.time import MS
+from entlink.policy.bookings import BOOKING_NS, ROUND_NS, BookingLine
+from entlink.policy.calendar import Claim, allowed
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
 from entlink.policy.margins import MOST_CONFIDENT, TIGHT
 from entlink.policy.plans import Plan
-from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
-from entlink.policy.shares import allowed
 
-BOOKING_NS = 5 * SECOND
-"""A measured order with a later deadline than this has a line, and is not queued."""
 _LAST_PAIRS = 12
 """Instalments make up for bad luck, but a line must leave time for that of its last pairs."""
 
@@ -52,7 +49,7 @@ def _judge(
     schedule: Schedule, job: Job, share: float, in_use: float, is_light: bool, now: int, starts: int
 ) -> Judgement:
     queue, bookings, plan = schedule.queue, schedule.bookings, schedule.plan(job, TIGHT)
-    own, others = schedule.booked(job.flow)
+    own, others = schedule.calendar.booked(job, now)
     free, limit = max(1 - own - others, 1e-9), _limit(job, plan, starts)
     holds = queue.holds(now, len(queue.entries))
     time = measured_work(plan.source.faster(free), job.remaining, holds).time
@@ -71,7 +68,7 @@ def _judge(
     line = _line(job, plan, job.remaining, limit, spare_ns, starts)
     line.heard_at = now
     line.booked, job.setting = min(line.booked, free), plan.setting
-    if not leaves_the_reserve(schedule, job, line.booked, line.ends - now, now):
+    if not schedule.calendar.has_time(Claim(job.flow, line.booked, line.ends, now), now):
         return Judgement(chance, Cause.RESERVE)
     is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
@@ -90,8 +87,8 @@ def restored(schedule: Schedule, job: Job, now: int) -> BookingLine:
         first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
     line.booked = min(line.booked, first)
-    if line.booked > 1 - sum(schedule.booked(job.flow)):
-        line.booked = min(line.booked, schedule.room_for(job))
+    if line.booked > 1 - sum(schedule.calendar.booked(job, now)):
+        line.booked = min(line.booked, schedule.room_for(job, now))
     return line
 
 

@@ -14,6 +14,8 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.duration import NOTHING, Cumulants
 from entlink.policy.job import Job
 
+BOOKING_NS = 5 * SECOND
+"""A measured order with a later deadline than this has a line, and is not queued."""
 ROUND_NS = SECOND
 """An instalment is for this much of a line, and gaps put a booking at most so far ahead."""
 MAX_BATCH_NS = 3 * SECOND

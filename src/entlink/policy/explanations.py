@@ -12,13 +12,12 @@ from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Re
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.booking_admission import is_booking
+from entlink.policy.calendar import LENT_NS, holds_too_many, least_deadline_ns, ration
 from entlink.policy.duration import NOTHING, quantile
 from entlink.policy.job import Job
 from entlink.policy.margins import BARE, EASY, MOST_CONFIDENT, NARROW, TIGHT
 from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, plan_for, rationed
-from entlink.policy.reserve import LENT_NS, least_deadline_ns
 from entlink.policy.schedule import Schedule
-from entlink.policy.shares import holds_too_many, ration
 
 Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""

@@ -1,55 +1,28 @@
 """What a queued order takes from the reserve, and what its holds cost the orders that booked."""
 
 from entlink.policy.bookings import ROUND_NS
+from entlink.policy.calendar import Claim
 from entlink.policy.entries import Entry
-from entlink.policy.hoards import beside_ration, long_held
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
-from entlink.policy.reserve import LENT_NS, leaves_the_reserve
 from entlink.policy.schedule import Schedule
-from entlink.policy.shares import holds_too_many
 from entlink.policy.standing import Booking
 
-_LONG_LOANS = 0.25
-"""Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
 _Costs = list[tuple[Booking, float]]
 
 
 def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
     """The entry's chance allows for the reserve, but may be low, so its mean time must too."""
-    limit = entry.expires - now
-    if limit > NEWCOMER_WAITS_NS and (entry.kept_ns or entry.job.starts is None):
+    job, calendar, limit = entry.job, schedule.calendar, entry.expires - now
+    if limit > NEWCOMER_WAITS_NS and (entry.kept_ns or job.starts is None):
         busy_ns = (entry.start_ns + entry.time[0]) / schedule.standing.free
         busy_ns += schedule.bookings.claim(entry.rank, 0.0, now)[0]
         if busy_ns > limit - entry.kept_ns:
             return True
-        if not leaves_the_reserve(schedule, entry.job, entry.work.time[0] / limit, limit, now):
+        claim = Claim(job.flow, entry.work.time[0] / limit, entry.expires, now)
+        if not calendar.has_time(claim, now, renews_holds=job.terms.hold_ns > BRIEF_HOLD_NS):
             return True
-    if entry.plan.kept_ns <= BRIEF_HOLD_NS:
-        return False
-    if entry.plan.kept_ns > LENT_NS and _outlasts_a_loan(schedule, entry, now):
-        return True
-    return takes_reserved_qubits(schedule, entry, now)
-
-
-def _outlasts_a_loan(schedule: Schedule, entry: Entry, now: int) -> bool:
-    """Whether the entry would keep qubits that are only for brief loans."""
-    qubits, reserve = schedule.link.qubits, schedule.reserve_for(entry.job)
-    own, others = long_held(schedule.queue, entry.job.flow, now + LENT_NS, LENT_NS, entry)
-    if own < qubits * reserve * _LONG_LOANS + 1:
-        reserve *= 1 - _LONG_LOANS
-    return holds_too_many(qubits, own + others, 0, reserve)
-
-
-def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
-    """Whether the entry would hold qubits that are reserved for newcomers."""
-    plan, queue, reserve = entry.plan, schedule.queue, schedule.reserve_for(entry.job)
-    is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
-    if is_slow and (held := beside_ration(queue, entry, now)):
-        return holds_too_many(schedule.link.qubits, *held, reserve)
-    if plan.kept_ns <= NEWCOMER_WAITS_NS:
-        return False
-    held = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS, entry)
-    return holds_too_many(schedule.link.qubits, *held, reserve)
+    is_slow = entry.plan.kept_ns > BRIEF_HOLD_NS
+    return is_slow and not calendar.has_qubits(entry, schedule.reserve_for(job), now)
 
 
 def costs_of_holds(schedule: Schedule, entry: Entry, is_modest: bool, now: int) -> _Costs | None:

@@ -6,7 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.model.delays import Delays
-from entlink.model.orders import CounterOffer, Terms, group_of
+from entlink.model.orders import CounterOffer, Limits, Terms, group_of
 from entlink.model.reservation import Reservation
 from entlink.model.time import NEVER
 
@@ -37,6 +37,8 @@ class Job(Struct, eq=False):
     """After an epoch starts, a stored job's place is kept for its readers until this time."""
     is_suspended: bool = False
     """Whether the job only keeps its place, until the link is less noisy."""
+    limits: Limits | None = None
+    """The operator's on the flow. They bind only a new job."""
     period: int = 0
     """A standing order's first period that may yet be served."""
 
@@ -82,7 +84,9 @@ class Job(Struct, eq=False):
     def like(self, terms: Terms, submitted: int) -> "Job":
         """A fresh job of the same flow, for these terms if they were submitted at that time."""
         deadline = submitted + terms.deadline_ns - terms.verdict_margin_ns
-        job = Job(self.flow, self.weight, terms, deadline, terms.pairs, self.delays)
+        job = Job(
+            self.flow, self.weight, terms, deadline, terms.pairs, self.delays, limits=self.limits
+        )
         return job if terms.start_ms is None else job.timed("", submitted + terms.start_ns)
 
     def timed(self, name: str, starts: int) -> "Job":

@@ -102,9 +102,13 @@ class Plan:
     alone: Work = field(init=False)
     may_hoard: bool = field(init=False)
     """A long order that renews its holds would keep the memory full, unless it is rationed."""
+    cost_ns: float = field(init=False)
+    """The order's time at the head of the queue, and its part of the qubits' time."""
 
     def __post_init__(self) -> None:
         self.alone = self._work(self.pairs, [])
+        held_ns = self.kept_ns * self.pairs / self.source.qubits if self.recipe else 0.0
+        self.cost_ns = self.alone.time[0] + held_ns
         is_long = self.alone.time[0] > NEWCOMER_WAITS_NS
         self.may_hoard = (
             is_long and NEWCOMER_WAITS_NS >= self.kept_ns > BRIEF_HOLD_NS and not self.is_set

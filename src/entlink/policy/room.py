@@ -8,15 +8,15 @@ from functools import lru_cache
 from entlink.model.orders import Terms
 from entlink.policy import explanations, starts
 from entlink.policy.booking_admission import is_booking
+from entlink.policy.calendar import holds_too_many
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Entry
-from entlink.policy.hoards import long_held
 from entlink.policy.job import Job
 from entlink.policy.margins import NARROW, TIGHT
 from entlink.policy.plans import BRIEF_HOLD_NS, Plan
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
-from entlink.policy.shares import Flow, Room, Shares, holds_too_many
+from entlink.policy.shares import Flow, Room, Shares
 from entlink.policy.squeezes import passing
 from entlink.policy.standing import Booking
 
@@ -117,7 +117,7 @@ def blame_timed_sets(
     if not others or (own and not shares.is_modest(own)):
         return
     flows = list(dict.fromkeys([others[entry] for entry in queue.entries if entry in others]))
-    plan, (booked, _) = schedule.plan(job, TIGHT), schedule.booked(job.flow)
+    plan, (booked, _) = schedule.plan(job, TIGHT), schedule.calendar.booked(job, now)
     if job.terms.periods or is_booking(job.terms):
         booked += plan.alone.time[0] / (job.terms.period_ns or job.terms.deadline_ns)
     share = job.weight / (job.weight + sum([flow.job.weight for flow in flows]))
@@ -165,7 +165,7 @@ def _hoards(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry and the slow holds before it together take the reserve of qubits."""
     if entry.plan.kept_ns <= BRIEF_HOLD_NS:
         return False
-    others = sum(long_held(schedule.queue, "", now + int(entry.start_ns), BRIEF_HOLD_NS))
+    others = schedule.calendar.held(entry.job, BRIEF_HOLD_NS, now + int(entry.start_ns))
     own = entry.most_held
     return others > 0 and holds_too_many(schedule.link.qubits, own + others, 0, schedule.reserve)
 

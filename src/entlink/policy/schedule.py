@@ -18,10 +18,11 @@ from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import starts
-from entlink.policy.bookings import BookingLine, Bookings, batch_ns
+from entlink.policy.bookings import BOOKING_NS, BookingLine, Bookings, batch_ns
+from entlink.policy.calendar import Calendar, allowed, ration
+from entlink.policy.duration import plus
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
-from entlink.policy.hoards import long_held, rationed_held, urgency
 from entlink.policy.job import Job
 from entlink.policy.lobby import Lobby
 from entlink.policy.margins import TIGHT, kept_ns
@@ -29,12 +30,12 @@ from entlink.policy.periods import Rhythm, most_for, rhythm_for
 from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, least_patience_ns, plan_for, rationed
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
-from entlink.policy.shares import allowed, own_and_others, ration
 from entlink.policy.squeezes import squeezing
 from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Bookings are taken to be slowed by the mean of the held qubits over this long."""
+_SURE_SPREADS, _SURE_ROUNDS = 6, 4
 _MOST_LINGERING_NS = 10 * MS
 _LEAST_LATE_NS = 5 * MS
 """A lost message can keep a set for so long."""
@@ -68,6 +69,7 @@ class Schedule(ABC):
         """The link as orders find it now."""
         self.standing, self.bookings = Standing(), Bookings()
         self.queue = Queue(self.standing, self.bookings, self.held, now)
+        self.calendar = Calendar(self.queue, self.bookings, self.reserve)
         self.lobby = Lobby()
         self._counted_until = now  # the bookings have been credited with the gaps before this
         self.set_rate(1.0)
@@ -137,7 +139,7 @@ class Schedule(ABC):
         """The qubits that others hold for long. Later orders cannot shrink a job's ration."""
         if job.reservation and job.reservation.place is Place.HELD:
             return job.reservation.held
-        return sum(long_held(self.queue, "", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
+        return self.calendar.held(job, NEWCOMER_WAITS_NS, self._counted_until + SECOND)
 
     def reserve_for(self, job: Job) -> float:
         return job.reservation.reserve_within(self.reserve) if job.reservation else self.reserve
@@ -155,17 +157,19 @@ class Schedule(ABC):
         percent = math.ceil(100 * self.reserve_for(job))
         job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part)
 
-    def booked(self, flow: str) -> tuple[float, float]:
-        """The parts of the link that this flow's bookings of both kinds have, and the others'."""
-        parts = [(job.flow, line.booked) for job, line in self.bookings.lines.items()]
-        parts += [(job.flow, booking.part) for job, booking in self.standing.bookings.items()]
-        return own_and_others(flow, parts)
-
-    def room_for(self, job: Job) -> float:
+    def room_for(self, job: Job, now: int) -> float:
         """The part of the link that the job may book. A standing job can keep what it has."""
-        own, others = self.booked(job.flow)
+        own, others = self.calendar.booked(job, now)
         has = booking.part if (booking := self.standing.bookings.get(job)) else 0.0
         return min(has + max(allowed(1, others, self.reserve) - own, 0), 1 - self.reserve)
+
+    def part_of(self, job: Job) -> float:
+        """About how much of the link the job will claim. A short one claims nothing."""
+        if (terms := job.terms).periods:
+            most = most_for(terms, 1 - self.reserve)
+            return rhythm_for(self.link, self.rate, terms, job.delays, most).part
+        is_long = terms.deadline_ns > BOOKING_NS
+        return self.plan(job, TIGHT).alone.time[0] / terms.deadline_ns if is_long else 0.0
 
     def soonest_end_ns(self, now: int) -> float:
         """How soon the first booking or standing order ends, or 0 if there is none."""
@@ -219,7 +223,7 @@ class Schedule(ABC):
         self._count(job, not job.is_suspended, now)
 
     def _stand(self, job: Job, now: int) -> None:
-        self.standing.add(self.standing.booking(job, self._rhythm(job), now))
+        self.standing.add(self.standing.booking(job, self._rhythm(job, now), now))
 
     def remove(self, job: Job, now: int) -> None:
         self.count_gap(now)
@@ -233,7 +237,7 @@ class Schedule(ABC):
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
         if (entry := self.queue.by_job.get(job)) is None:
-            count, slot = self.standing.grant(job, self._rhythm(job), now)
+            count, slot = self.standing.grant(job, self._rhythm(job, now), now)
             if count:
                 self.queue.warm_for(slot.recipe.warmth, now)
             return count, slot
@@ -363,16 +367,28 @@ class Schedule(ABC):
         first = next(e for e in queue.entries if e.plan.is_rationed and not e.job.is_suspended)
         most = min(self._spare_qubits(job, now), plan.grant)
         if most < plan.grant:  # It still gets what it needs to end in time.
-            most = min(max(most, math.ceil(plan.grant * urgency(queue, entry, now)), 1), plan.grant)
-        count, free = min(count, most), most - rationed_held(queue, now) if first is entry else 0
+            most = min(max(most, math.ceil(plan.grant * self._urgency(entry, now)), 1), plan.grant)
+        held = [h.count for h in self.held.by_half.values() if h.is_rationed and h.free_at > now]
+        count, free = min(count, most), most - sum(held) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
         return min(count, free) if 2 * free >= count else 0
+
+    def _urgency(self, entry: Entry, now: int) -> float:
+        """The part of its speed at which the entry, and all behind it, surely end in time."""
+        queue, position, urgency = self.queue, self.queue.entries.index(entry), 0.0
+        claims, end = queue.claims(now), queue.ahead(position, now)
+        for each, claim in zip(queue.entries[position:], claims[position:], strict=True):
+            end = plus(end, each.work.time)
+            spare_ns = _SURE_SPREADS * math.sqrt(end[1]) + _SURE_ROUNDS * entry.plan.kept_ns
+            limit = (each.expires - now - each.reserve_ns(now)) * self.standing.free - claim[0]
+            urgency = max(urgency, (end[0] + spare_ns) / max(limit, 1))
+        return urgency
 
     def _spare_qubits(self, job: Job, now: int) -> int:
         """How many qubits the job can keep taken without keeping out other flows' orders."""
         return self.link.qubits
 
-    def _rhythm(self, job: Job) -> Rhythm:
+    def _rhythm(self, job: Job, now: int) -> Rhythm:
         """The first rhythm that gathers the job's promised share of sets, or else the likeliest.
 
         A slow spell is soon over, and a plan for it must not cost periods long after that. And on a
@@ -380,7 +396,7 @@ class Schedule(ABC):
         """
         assert job.reservation is not None
         link, terms, tried = self.link_for(job), job.terms, []
-        rooms = [self.room_for(job), *[1 - self.reserve_for(job)] * (self.rate == 1)]
+        rooms = [self.room_for(job, now), *[1 - self.reserve_for(job)] * (self.rate == 1)]
         for delays, room in product((job.delays, job.reservation.delays), rooms):
             rhythm = rhythm_for(link, self.rate, terms, delays, most_for(terms, room))
             if 1 - rhythm.risk > job.share * (1 - rhythm.plan.miss):

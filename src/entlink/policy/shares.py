@@ -10,12 +10,13 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from entlink.model.orders import Cause, CounterOffer, Quote, Terms
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
+from entlink.policy.calendar import allowed
 from entlink.policy.denial import MEMORY_NS, Denial
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
@@ -34,25 +35,6 @@ _HOARDING = 0.25
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MAX_FLOWS = 16_384
-_Amount = TypeVar("_Amount", int, float)
-
-
-def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) -> float:
-    """How much of something one flow may book, beside what others have.
-
-    Everyone together stops short of the reserve. Beyond that, a flow may have a part of the reserve
-    or of what is left of it, so that there is always some for the next. Up to half of the reserve
-    is not left, as far as orders that do not book have it `in_use`.
-    """
-    kept = total * reserve
-    left = min(kept, total - others) - min(in_use, kept / 2)
-    return max(total - kept - others, (1 - reserve) * left)
-
-
-def own_and_others(flow: str, amounts: list[tuple[str, _Amount]]) -> tuple[_Amount, _Amount]:
-    """The sum of the amounts that are this flow's, and the sum of the rest."""
-    own = sum([amount for whose, amount in amounts if whose == flow])
-    return own, sum([amount for _, amount in amounts]) - own
 
 
 def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) -> bool:
@@ -66,17 +48,6 @@ def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) ->
     if own + 1 <= allowed(places, taken.total(), reserve):
         return True
     return len(taken) < places and own < places * reserve * (1 - reserve) / (len(taken) + 1)
-
-
-def ration(qubits: int, held: int, reserve: float) -> int:
-    """The qubits for an order that renews its holds, beside those that are `held` for long."""
-    return max(int(allowed(qubits, held, reserve)), 1)
-
-
-def holds_too_many(qubits: int, own: int, others: int, reserve: float) -> bool:
-    """Whether a flow holds too many for long. Its part is rounded up, but not to the last qubit."""
-    is_last = reserve > 0 and own + others >= qubits > 1
-    return is_last or own >= allowed(qubits, others, reserve) + 1
 
 
 class Offers(NamedTuple):

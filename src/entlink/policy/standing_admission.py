@@ -3,7 +3,7 @@
 1. The share of its periods that will be served is at least its confidence, with some leeway.
 2. Every other standing order keeps its share, and every queued order its chance. For that its
    first period may start up to two seconds late, unless the order names its start.
-3. It leaves the reserve, as a booking.
+3. It fits in the link's calendar.
 4. The link has a place for it.
 """
 
@@ -30,6 +30,7 @@ from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import explanations, starts
+from entlink.policy.calendar import Claim, most_part
 from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
@@ -38,7 +39,6 @@ from entlink.policy.margins import BARE, MOST_CONFIDENT, TIGHT
 from entlink.policy.periods import best_share, most_for, promise, rhythm_for
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan, plan_for
 from entlink.policy.queue import BEFORE_THE_TURNS
-from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import Flow, has_place
 from entlink.policy.squeezes import passing, squeezing
@@ -83,7 +83,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         retry_ms = float(math.ceil(max(ends_in / MS, _RETRY_MS)))
         return StandingRuling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))
     schedule.count_gap(now)
-    most = most_for(terms, schedule.room_for(job))
+    most = most_for(terms, schedule.room_for(job, now))
     rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
     if (share := promise(rhythm.risk, terms)) < terms.confidence or rhythm.part > most:
         return refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
@@ -108,8 +108,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
         return refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
-    part, lasts_ns = new.part + sum(staying) - standing.part, new.cadence.ends - now
-    if part > most + 1e-6 or not leaves_the_reserve(schedule, job, part, lasts_ns, now):
+    claim = Claim(job.flow, new.part + sum(staying) - standing.part, new.cadence.ends, now)
+    if claim.amount > most + 1e-6 or not schedule.calendar.has_time(claim, now):
         return refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
@@ -193,14 +193,18 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
 
 def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
     """Only the room that bookings leave is sure enough for an offer."""
-    retry_ms = _RETRY_MS
+    terms, retry_ms = job.terms, _RETRY_MS
+    for_ns = terms.period_ns * (terms.periods or 0) + NEWCOMER_WAITS_NS
     if is_over_share := cause in (Cause.RESERVE, Cause.SHARE):
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
-        parts = (n / 64 for n in range(math.floor(schedule.room_for(job) * 64), 0, -1))
-        for_ns = job.terms.period_ns * (job.terms.periods or 0) + NEWCOMER_WAITS_NS
-        most = next((p for p in parts if leaves_the_reserve(schedule, job, p, for_ns, now)), 0.0)
-        job.search = _search(schedule.link, schedule.rate, job.terms, job.delays, most)
+        sizes = range(math.floor(schedule.room_for(job, now) * 64), 0, -1)
+        claims = (Claim(job.flow, size / 64, now + for_ns, now) for size in sizes)
+        most = next((c.amount for c in claims if schedule.calendar.has_time(c, now)), 0.0)
+        job.search = _search(schedule.link, schedule.rate, terms, job.delays, most)
+    most = most_part(for_ns, schedule.reserve)
+    if cause is Cause.RESERVE and not _share(schedule.calibrated, 1.0, terms, job.delays, most):
+        return StandingRuling(Quote(share, Reason.OVER_SHARE, cause=cause))
     reason = Reason.OVER_SHARE if is_over_share else Reason.OVERLOADED
     return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), cause=cause))
 

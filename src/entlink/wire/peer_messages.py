@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from entlink.hardware.device import Occupied, Stream
 from entlink.model.delays import Delay, Lag
-from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.orders import Limits, Quote, Reason, Terms
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.records import (
@@ -223,6 +223,7 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     lifeline: str = ""
     stands_for: int = 1
     """Itself, and the flow's orders that its full node has refused since the last."""
+    limits: Limits | None = None
 
 
 class CancelOrder(Struct, frozen=True, array_like=True, tag=41):

@@ -167,6 +167,7 @@ class Admissions:
             self._put_off(request, None, now, self._last_call(request, now))
         else:
             job = job or self._job(ticket, request.deadline, now, request.stands_for)
+            job.limits = request.limits
             self._judge(request, job, now)
 
     def failed(self, order: LinkOrder, now: int) -> None:

@@ -65,7 +65,7 @@ class Ordering:
             if link.placing.is_asking_for_another(ticket, connection.client, submitted):
                 links.parking.park(name, end, connection, request, now)
             else:
-                asking = _request(link, connection, ticket, deadline, request, now)
+                asking = self._request(link, connection, ticket, deadline, request, now)
                 link.placing.ask(asking, connection, None, deadline, now)
         elif submitted < connection.greeted_at and (
             clock.expected_at(submitted) < end.replica.cold_at
@@ -93,7 +93,7 @@ class Ordering:
         elif quote := end.ration.objection(ticket, now, withheld):
             link.tally.refuse(connection, ticket, quote, now, submitted)
         else:
-            asking = _request(link, connection, ticket, deadline, request, now)
+            asking = self._request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now, unchecked)
 
     def refuse_id(
@@ -122,8 +122,26 @@ class Ordering:
             connection.send(client.Quoted(request.ref, quote))
         else:
             deadline = request.now + request.terms.deadline_ns
-            asking = _request(link, connection, ticket, deadline, None, now)
+            asking = self._request(link, connection, ticket, deadline, None, now)
             link.placing.ask(asking, connection, request.ref, deadline, now)
+
+    def _request(
+        self,
+        link: ServedLink,
+        connection: ClientConnection,
+        ticket: Ticket,
+        deadline: int,
+        order: client.Order | None,
+        now: int,
+    ) -> Request:
+        """Without an `order`, the request asks for a quote."""
+        clock, limits = link.end.clock, self._clients.config.applications[connection.app].limits
+        until = clock.at_least(deadlines.gives_up(ticket.terms, deadline, connection.clock, now))
+        count = link.end.ration.stands_for(ticket)
+        if order is None:
+            return Request(ticket, until, None, clock.name, None, "", count, limits)
+        holder, submitted = connection.client, order.submitted
+        return Request(ticket, until, holder, clock.name, submitted, order.lifeline, count, limits)
 
     def _ticket(
         self,
@@ -169,21 +187,3 @@ def _place_again(
         link.end.old_disks.note_short(order)  # The client has yet to hear the answer.
         link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection, now)
-
-
-def _request(
-    link: ServedLink,
-    connection: ClientConnection,
-    ticket: Ticket,
-    deadline: int,
-    order: client.Order | None,
-    now: int,
-) -> Request:
-    """Without an `order`, the request asks for a quote."""
-    clock, terms = link.end.clock, ticket.terms
-    gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
-    count = link.end.ration.stands_for(ticket)
-    until, name = clock.at_least(gives_up), clock.name
-    if order is None:
-        return Request(ticket, until, None, name, stands_for=count)
-    return Request(ticket, until, connection.client, name, order.submitted, order.lifeline, count)

@@ -11,8 +11,8 @@ from entlink.model.orders import Terms, group_of
 from entlink.model.time import MS
 from entlink.node.connection import ClientConnection
 from entlink.node.service import losses
+from entlink.policy.calendar import holds_too_many
 from entlink.policy.plans import NEWCOMER_WAITS_NS
-from entlink.policy.shares import holds_too_many
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
 

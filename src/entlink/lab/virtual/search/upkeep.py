@@ -12,7 +12,7 @@ from entlink.lab.virtual.search.case import Case, CaseOrder, Strike
 from entlink.lab.virtual.search.strikes import log_uniform, some_of
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.policy.booking_admission import BOOKING_NS
+from entlink.policy.bookings import BOOKING_NS
 from entlink.runtime.faults import Fault
 
 
