@@ -53,8 +53,16 @@ def test_the_next_application_can_book_three_quarters_of_that_quarter(play):
     assert still_running(play(cases.long_booking())["modestkey"]) >= 8
 
 
-@fails_if("is_largest", "it may book all but the reserve, which is only lent")
+@fails_if("is_largest", "it leaves only half of the room that other orders must")
 def test_a_standing_order_leaves_room_for_another_applications_key_orders(is_largest):
+    assert keys_beside_a_standing_order(is_largest) >= 6
+
+
+def test_the_largest_standing_order_leaves_room_for_some_key_orders():
+    assert keys_beside_a_standing_order(is_largest=True) >= 3
+
+
+def keys_beside_a_standing_order(is_largest):
     cluster = Cluster([link(success_prob=1e-4, decay_ms=2000)], ["booker", "modest"])
     for period_ms in range(60 if is_largest else 120, 200, 2):
         sets = Terms.standing(8, 0.6, period_ms, 3 * cases.HOUR_MS // period_ms)
@@ -66,7 +74,8 @@ def test_a_standing_order_leaves_room_for_another_applications_key_orders(is_lar
     for _ in range(12):
         keys.append(cluster.app("a", "modest").order("b", key(50_000, 3 * cases.HOUR_MS)))
         cluster.run(2)
-    assert booking.chance and sum(bool(order.chance) for order in keys) >= 6
+    assert booking.chance
+    return sum(bool(order.chance) for order in keys)
 
 
 def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):

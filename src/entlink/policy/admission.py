@@ -103,7 +103,7 @@ class Admission(Schedule):
             if is_behind and now < wait.judge_at:
                 return None
             flow = lobby.waits.pop(job).flow
-        elif refusal := self._shapes.objection(job, worth_at(self._shares.load)):
+        elif refusal := self._shapes.objection(job, worth_at(shares.load)):
             return refusal
         else:
             flow = self._note(job, now)

@@ -58,9 +58,18 @@ def ration(qubits: int, held: int, reserve: float) -> int:
     return max(int(allowed(qubits, held, reserve)), 1)
 
 
-def most_part(for_ns: float, reserve: float) -> float:
-    """The most that one flow may book of an idle link for so long."""
-    return (1 - reserve) * min(1 - reserve + reserve * LENT_NS / for_ns, 1)
+def _cap(reserve: float, is_whole: bool) -> float:
+    """The most that one flow may have for good.
+
+    An order `is_whole` if it cannot go slower, as it has periods or must wait for its own holds.
+    Its flow then leaves only half as much for the next.
+    """
+    return (1 - reserve) * (1 - reserve / (1 + is_whole))
+
+
+def most_for_standing(for_ns: float, reserve: float) -> float:
+    """The most that a standing order may book of an idle link for so long."""
+    return min(_cap(reserve, True) + (1 - reserve) * reserve * LENT_NS / for_ns, 1 - reserve)
 
 
 def least_deadline_ns(time_ns: float, reserve: float) -> float:
@@ -135,17 +144,15 @@ class Calendar:
         span = Claim("", 0, max(job.deadline, since + 1), since)
         return round(sum(peak(self.holds(longer_ns), span)))
 
-    def has_time(self, new: Claim, now: int, *, renews_holds: bool = False) -> bool:
-        """An order that renews its holds leaves gaps anyway, so it need leave only the reserve."""
-        reserve, whole = self._reserve, new.amount * renews_holds
+    def has_time(self, new: Claim, now: int, *, is_whole: bool = False) -> bool:
+        reserve, cap = self._reserve, _cap(self._reserve, is_whole)
         if new.amount * (new.ends - now) <= reserve * NEWCOMER_WAITS_NS:
             return True
         own_ns = lent_ns = borrowed_ns = 0.0
         for length_ns, own, others in steps(self.times(now, NEWCOMER_WAITS_NS), new):
             own += new.amount
-            left = min(own / 2, FOR_SMALL_FLOWS * reserve)
-            most = max(1 - reserve - left, min(whole, 1 - reserve))
-            own_ns += max(own - max((1 - reserve) ** 2, whole), 0) * length_ns
+            most = 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
+            own_ns += max(own - cap, 0) * length_ns
             lent_ns += max(others - most, 0) * length_ns
             borrowed_ns += min(max(own + others - most, 0), own) * length_ns
         # A flow may borrow only a part of what others have left, so there is some for the next.

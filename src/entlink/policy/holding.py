@@ -19,7 +19,7 @@ def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
         if busy_ns > limit - entry.kept_ns:
             return True
         claim = Claim(job.flow, entry.work.time[0] / limit, entry.expires, now)
-        if not calendar.has_time(claim, now, renews_holds=job.terms.hold_ns > BRIEF_HOLD_NS):
+        if not calendar.has_time(claim, now, is_whole=job.terms.hold_ns > BRIEF_HOLD_NS):
             return True
     is_slow = entry.plan.kept_ns > BRIEF_HOLD_NS
     return is_slow and not calendar.has_qubits(entry, schedule.reserve_for(job), now)

@@ -23,7 +23,7 @@ from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import refusal
 from entlink.model.slot import Warmth
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, SECOND
 from entlink.policy import limits, starts
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
@@ -364,14 +364,14 @@ class Admissions:
         end.applications.answered(ticket.name, quote, now)
 
     def _job(self, ticket: Ticket, deadline: int, now: int, stands_for: int = 1) -> Job:
-        has_ticket = self._end.tickets.covers(ticket)
+        clock, has_ticket = self._end.clock, self._end.tickets.covers(ticket)
         delays = self.timings.delays(ticket, now, has_ticket=has_ticket)
         terms = limits.to_judge(ticket.terms)
         placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
-        late_ns = self._end.clock.at_least(now) - placed
-        flow = flow_of(ticket.name)
-        came = late_ns, stands_for, self._end.clock.at_most(now) if terms.periods else -NEVER
-        job = Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, *came)
+        flow, late_ns = flow_of(ticket.name), clock.at_least(now) - placed
+        job = Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, late_ns, stands_for)
+        if terms.periods:
+            job.not_before = clock.at_most(now)
         if has_ticket and self.policy.queue.entries:
             job.spared_ns = sum(self.timings.sync)
         if terms.start_ms is None:

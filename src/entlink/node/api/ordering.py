@@ -140,8 +140,16 @@ class Ordering:
         count = link.end.ration.stands_for(ticket)
         if order is None:
             return Request(ticket, until, None, clock.name, None, "", count, limits)
-        holder, submitted = connection.client, order.submitted
-        return Request(ticket, until, holder, clock.name, submitted, order.lifeline, count, limits)
+        return Request(
+            ticket,
+            until,
+            connection.client,
+            clock.name,
+            order.submitted,
+            order.lifeline,
+            count,
+            limits,
+        )
 
     def _ticket(
         self,
