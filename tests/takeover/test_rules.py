@@ -3,6 +3,7 @@
 import copy
 import itertools
 from collections import Counter
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -10,12 +11,14 @@ import pytest
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import publishing, standbys
 from entlink.runtime.config.board import HostReport, Notices, Version
+from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import node_config, station_configs
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.memory import VersionMemory
 from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover
 from entlink.runtime.config.vault import issue_secrets
 from entlink.runtime.setup import TakeoverPlan, plan_network
-from entlink.runtime.supervision.news import concerned_parts
+from entlink.runtime.supervision.news import News
 from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN, FAST
 
@@ -201,6 +204,15 @@ def test_an_edit_and_a_take_over_give_the_same_file_in_either_order(seed):
     assert publishing.rebased(edited(base), base, latest) == edited(latest)
 
 
+def concerned_parts(before, after):
+    news = News(Layout(Path("/nowhere"), excerpts=VersionMemory()), 1)
+    news.share(before, before.parts, b"")
+    news.tell([], 0, is_move=False)
+    news.share(after, after.parts, b"")
+    news.tell(after.parts, 0, is_move=False)
+    return {*news.take_due(10**10)}
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_take_over_reloads_just_the_parts_whose_configuration_it_changes(seed):
     after = after_losing(before := drawn(seed), HOSTS[seed % len(HOSTS)])
@@ -213,6 +225,12 @@ def test_a_take_over_reloads_just_the_parts_whose_configuration_it_changes(seed)
     parts = before.nodes | before.stations
     changed = {part for part in parts if config(before, part) != config(after, part)}
     assert concerned_parts(before, after) == changed | {*before.processors}
+    for part, excerpt in excerpts(after, parts).items():
+        assert config(excerpt, part) == config(after, part)
+    edited = copy.deepcopy(after)
+    edited.nodes[node := min(after.nodes)].applications["key"] = ApplicationEntry()
+    edited.revision = after.revision.next().next()
+    assert concerned_parts(after, edited) == {node}
     after.retention_s += 1
     assert concerned_parts(before, after) == {*before.parts}
 
@@ -221,5 +239,5 @@ def test_the_memory_has_the_last_version_that_was_written():
     memory = VersionMemory()
     assert memory.is_empty
     for data in (b"first and longest", b"second", b"third"):
-        memory.write(data)
-        assert memory.read() == data
+        memory.write({"a": data[::-1], "": data})
+        assert [memory.read(), memory.read("a"), memory.read("b")] == [data, data[::-1], None]

@@ -97,14 +97,15 @@ def views(network: Network, notices: Notices) -> list[HostView]:
     wishes = [
         wish for wish in notices.moves.values() if not (wish.is_return or wish.departed(network))
     ]
+    held, left_behind = network.parts_by_holder(), notices.left_behind
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
         needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
-        wards = [name for name, part in parts.items() if part.standby == host]
+        wards = [name for name in held[host] if parts[name].standby == host]
         follows = state == "up" and report and not report.trouble  # It may lag for a moment.
         judged = report if follows else current.get(host)
         unfit = rules.unfitness(network, notices, judged, wards) if wards else None
-        is_behind = host in notices.left_behind and not notices.upgrade
+        is_behind = host in left_behind and not notices.upgrade
         notes = [
             *(["it runs an earlier release: run `entlink upgrade`"] if is_behind else []),
             *(["it needs new secrets: export to it"] if needs_secrets else []),
@@ -120,7 +121,7 @@ def views(network: Network, notices: Notices) -> list[HostView]:
         number, release = (report.revision.number, report.release) if report else (None, None)
         why = "; ".join(notes) or None
         facts = number, release, needs_secrets, why, bool(unfit), is_behind
-        found.append(HostView(host, state, len(network.parts_on(host)), len(wards), *facts))
+        found.append(HostView(host, state, len(held[host]) - len(wards), len(wards), *facts))
     return found
 
 

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Self, TypeVar
 
 from entlink.lab.bench.host_faults import host_strikes
-from entlink.runtime.config import versions
+from entlink.runtime.config import files, versions
 from entlink.runtime.config.addresses import LOOPBACK
 from entlink.runtime.config.export import export_hosts
 from entlink.runtime.config.layout import Layout
@@ -79,7 +79,7 @@ class LocalHosts:
             own = self.layouts[host]
             for folder in (own.node_disk(""), own.nature, own.version(0).parent):
                 shutil.rmtree(folder, ignore_errors=True)
-            own.network_file.write_bytes(versions.newest(self.layout).data)
+            files.write(own.network_file, versions.newest(self.layout).data, files.PUBLIC)
 
     # As a supervisor
 

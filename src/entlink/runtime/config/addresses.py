@@ -7,6 +7,7 @@ import random
 import re
 import socket
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -40,6 +41,7 @@ def needs_interface(host: str) -> bool:
     return _is_numeric(host) and ":" in host and ipaddress.ip_address(host).is_link_local
 
 
+@lru_cache(maxsize=4096)
 def is_loopback(host: str) -> bool:
     return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
 
@@ -51,6 +53,7 @@ def machine(host: str) -> str:
     return LOOPBACK if host == "localhost" else host.lower()
 
 
+@lru_cache(maxsize=4096)
 def _is_numeric(host: str) -> bool:
     try:
         ipaddress.ip_address(host)

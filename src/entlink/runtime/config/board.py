@@ -18,7 +18,7 @@ from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
 from entlink.runtime.config.moves import Move
 from entlink.runtime.config.network import Arrival, Network, Revision
-from entlink.runtime.config.network_file import encode_network, parse_network
+from entlink.runtime.config.network_file import encode_network, parse_checked
 from entlink.runtime.config.pieces import Pieces
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages.reports import UNSTATED_WIRE_VERSION
@@ -40,7 +40,7 @@ class Version(NamedTuple):
 
     @classmethod
     def parse(cls, data: bytes, source: object) -> "Version":
-        return cls(parse_network(data, source), data)
+        return cls(parse_checked(data, source), data)
 
     @classmethod
     def unpack(cls, packed: bytes) -> "Version":

@@ -67,6 +67,7 @@ class Etcd:
     def __init__(self, layout: Layout, urls: Iterable[str], timeout_s: float) -> None:
         self._members = [(url, _client(layout, url, timeout_s)) for url in urls]
         self._user_file = layout.etcd_user
+        self._seen: dict[str, list[dict[str, str]]] = {}
 
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
@@ -83,14 +84,24 @@ class Etcd:
     def keys(self, prefix: str) -> dict[str, int]:
         """The rest of each key, with the revision of etcd that created it."""
         rows = self._post("/kv/range", **_range(prefix), keys_only=True).get("kvs", ())
-        names = (b64decode(row["key"]).decode(errors="replace")[len(prefix) :] for row in rows)
-        return {name: int(row["create_revision"]) for name, row in zip(names, rows, strict=True)}
+        return {_name(row, prefix): int(row["create_revision"]) for row in rows}
 
     def get_all(self, prefix: str) -> dict[str, tuple[bytes, int]]:
-        """The values of one moment, each with its lease or 0, by the rest of their keys."""
+        """The values of one moment, each with its lease or 0, by the rest of their keys.
+
+        Every host keeps asking for these, so it first asks only for the newest that it has seen and
+        any later ones. If those and the number of all are the same, nothing has changed.
+        """
+        if rows := self._seen.get(prefix):
+            last = max(int(row["mod_revision"]) for row in rows)
+            news = self._post("/kv/range", **_range(prefix), min_mod_revision=last)
+            newest = [row for row in rows if int(row["mod_revision"]) == last]
+            if (news.get("kvs"), int(news.get("count", 0))) != (newest, len(rows)):
+                rows = None
+        rows = self._seen[prefix] = rows or self._post("/kv/range", **_range(prefix)).get("kvs", [])
         return {
-            row["key"].decode(errors="replace")[len(prefix) :]: (value, int(row.get("lease", 0)))
-            for value, row in self._ask(lambda client: client.get_prefix(prefix))
+            _name(row, prefix): (b64decode(row.get("value", "")), int(row.get("lease", 0)))
+            for row in rows
         }
 
     def alarms(self) -> set[str]:
@@ -236,6 +247,10 @@ def _operation(put: Put) -> dict[str, Any]:
 
 def _key(key: str) -> dict[str, str]:
     return {"key": _text(key.encode())}
+
+
+def _name(row: dict[str, str], prefix: str) -> str:
+    return b64decode(row["key"]).decode(errors="replace")[len(prefix) :]
 
 
 def _range(prefix: str) -> dict[str, str]:

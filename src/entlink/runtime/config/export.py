@@ -7,11 +7,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from entlink.runtime.config import files, incarnations, publishing, upkeep
+from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.progress import counted
 from entlink.system.paths import exists
 
 
@@ -27,51 +29,67 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
 
 def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
     with files.locked(layout.directory):
-        network, published = load_network(layout), None
+        network, data = load_network(layout), None
         if publishing.is_draft(layout, network):
-            network, published = publishing.publish(layout)
+            network, data = publishing.publish(layout)
         else:
             upkeep.follow_addresses(layout, network)
         _check_secrets(layout, network)
+        held, former = network.parts_by_holder(), incarnations.former_hosts(layout, network)
         for host, directory in directories.items():
-            _export_secrets(layout, network, host, directory)
-            data = published or layout.network_file.read_bytes()
-            files.write(Layout(directory).network_file, data, files.PUBLIC)
+            _check_target(network, host, Layout(directory))
+            if host not in held and host not in former:
+                network.placed_on(host)  # raises
+        parts = {host: held.get(host, []) for host in directories}
+        incarnations.note_export(layout, network, [at for some in parts.values() for at in some])
+        first = None
+        for host, directory in counted("Exporting to hosts", directories.items(), many=10):
+            _export_secrets(layout, network, host, parts[host], target := Layout(directory))
+            if first:
+                files.link_or_copy(first, target.network_file, files.PUBLIC)
+            else:
+                first = target.network_file
+                files.write(first, data or layout.network_file.read_bytes(), files.PUBLIC)
 
 
 def _check_secrets(layout: Layout, network: Network) -> None:
     """A file that was edited by hand, or put back, can name what has no secrets."""
-    for node in sorted(network.nodes.keys() & layout.parts_with_secrets()):
-        if layout.is_for(network.nodes[node].host):
-            keyring = load_keyring(layout, node)
-            try:
-                node_config(network, node, keyring)
-            except NetworkError as error:
-                raise NetworkError(
-                    f"nothing was exported, as {error} Remove that, and add it again if you need it"
-                ) from None
+    nodes = network.nodes.keys() & layout.parts_with_secrets()
+    own = [node for node in nodes if layout.is_for(network.nodes[node].host)]
+    for node, excerpt in sorted(excerpts(network, own).items()):
+        keyring = load_keyring(layout, node)
+        try:
+            node_config(excerpt, node, keyring)
+        except NetworkError as error:
+            raise NetworkError(
+                f"nothing was exported, as {error} Remove that, and add it again if you need it"
+            ) from None
 
 
-def _export_secrets(layout: Layout, network: Network, host: str, directory: Path) -> None:
-    target = Layout(directory)
+def _check_target(network: Network, host: str, target: Layout) -> None:
+    directory = target.directory
     if _is_anothers_first_folder(target, network):
         raise NetworkError(f"{directory} holds another network, whose files this would replace")
     if not target.is_for(host):
         raise NetworkError(
             f"{directory} holds another host's secrets: give {host} a folder of its own"
         )
-    if host not in incarnations.former_hosts(layout, network):
-        network.placed_on(host)
-    parts = network.parts_held_by(host)
-    incarnations.note_export(layout, network, parts)
+
+
+def _export_secrets(
+    layout: Layout, network: Network, host: str, parts: list[str], target: Layout
+) -> None:
     common = layout.generations, layout.hosts_key, layout.etcd_user, *layout.etcd_tls_files
-    private = [*filter(exists, common)]
+    private, directory = [*filter(exists, common)], target.directory
     if any(network.recorders[name].database for name in network.recorders.keys() & parts):
         private.append(layout.database_url)
-    for node in network.nodes.keys() & parts:
-        credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
-        private += [*filter(exists, credentials), *layout.removal_marks(node)]
+    nodes = [part for part in parts if part in network.nodes]
+    private += [mark for node in nodes for mark in layout.removal_marks(node)]
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
+    for node in nodes:
+        for app in network.nodes[node].applications:
+            with suppress(FileNotFoundError):
+                copies[target.credential(node, app)] = layout.credential(node, app).read_bytes()
     copies |= {target.secrets(part): _secrets_of(layout, network, part) for part in parts}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])

@@ -14,12 +14,15 @@ from typing import TypeVar
 import msgspec
 
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.progress import counted
 from entlink.storage.directory import flush_path
+from entlink.system.libc import checked, libc
 from entlink.system.paths import exists
 
 VERSION = 1
 PRIVATE = 0o600
 PUBLIC = 0o644
+_FLUSHED_SINGLY = 200
 
 T = TypeVar("T", bound="Versioned")
 
@@ -100,18 +103,24 @@ def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = Tr
     _note_step(contents)
     writer = threading.get_native_id()  # A warden takes no lock, so writers share no draft.
     drafts = {path: path.with_name(f".{writer}.{path.name}.draft") for path in contents}
-    folders = {path.parent for path in contents}
-    for path, draft in drafts.items():
-        folders.update(folder.parent for folder in path.parents if not folder.is_dir())
-        make_private_directory(path.parent)
-        draft.unlink(missing_ok=True)
+    folders, last = set[Path](), None
+    for path, draft in counted("Writing files", drafts.items()):
+        if (folder := os.path.dirname(path)) != last:
+            last, at = folder, path.parent
+            folders.add(at)
+            if not at.is_dir():
+                folders.update(each.parent for each in path.parents if not each.is_dir())
+                make_private_directory(at)
+            is_anothers = for_owner and _belongs_to_another(at)
+        with suppress(FileNotFoundError):
+            os.unlink(draft)
         with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            if for_owner:
+            if is_anothers:
                 give_to_folders_owner(draft)
             file.write(contents[path])
     flush(drafts.values())
     for path, draft in drafts.items():
-        draft.replace(path)
+        os.replace(draft, path)
     flush(folders)
 
 
@@ -119,6 +128,20 @@ def is_abandoned(draft: Path) -> bool:
     """Whether the thread that was writing it has ended."""
     writer = draft.name.split(".")[1]
     return not (writer.isdecimal() and os.path.exists(f"/proc/{writer}"))
+
+
+def link_or_copy(source: Path, path: Path, mode: int) -> None:
+    """As `write`, but both names may share the disk's one copy until either is written again."""
+    draft = path.with_name(f".{threading.get_native_id()}.{path.name}.draft")
+    try:
+        if _belongs_to_another(path.parent) or _belongs_to_another(source.parent):
+            raise PermissionError
+        os.link(source, draft)
+    except OSError:
+        write(path, source.read_bytes(), mode)
+    else:
+        os.replace(draft, path)
+        flush([path.parent])
 
 
 def write_private(contents: Mapping[Path, msgspec.Struct]) -> None:
@@ -165,9 +188,17 @@ def _note_step(paths: Iterable[Path]) -> None:
 
 
 def flush(paths: Iterable[Path]) -> None:
-    """Make these files and folders durable."""
-    for path in paths:
-        flush_path(path)
+    """Make these files and folders durable. For many, it syncs their whole file systems."""
+    if len(paths := [*paths]) <= _FLUSHED_SINGLY:
+        for path in paths:
+            flush_path(path)
+        return
+    for path in {os.stat(path).st_dev: path for path in paths}.values():
+        fd = os.open(path, os.O_RDONLY)
+        try:
+            checked(libc.syncfs(fd))
+        finally:
+            os.close(fd)
 
 
 def make_private_directory(path: Path) -> None:
@@ -180,9 +211,14 @@ def make_private_directory(path: Path) -> None:
 
 def give_to_folders_owner(path: Path) -> None:
     """What root makes in a service's folder must be of use to that service."""
-    if os.geteuid() == 0 and (folder := path.parent.stat()).st_uid:
+    if _belongs_to_another(path.parent):
+        folder = path.parent.stat()
         with suppress(OSError):  # some file systems have no owners
             os.chown(path, folder.st_uid, folder.st_gid, follow_symlinks=False)
+
+
+def _belongs_to_another(folder: Path) -> bool:
+    return os.geteuid() == 0 and folder.stat().st_uid != 0
 
 
 @contextmanager

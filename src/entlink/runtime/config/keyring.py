@@ -1,7 +1,7 @@
 """One part's secrets, and the configuration that they make together with the network file."""
 
 import hmac
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -77,15 +77,21 @@ def device_key(link: str, node: str) -> str:
     return f"{link}/{node}/device"
 
 
-def shared_keys(network: Network) -> list[tuple[str, str, str]]:
-    """Each shared secret's key, with the node and the other part that have it."""
+def shared_keys(
+    network: Network, parts: Container[str] | None = None
+) -> list[tuple[str, str, str]]:
+    """Each shared secret's key, with the two parts that have it. One must be among the `parts`."""
     keys = []
     for link, entry in network.links.items():
-        keys.append((peer_key(link), *ends_of(link)))
-        keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
-        keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
+        lead, _, follower = link.partition(":")
+        station, devices = entry.station, entry.devices
+        if parts is None or devices or lead in parts or follower in parts or station in parts:
+            keys.append((peer_key(link), lead, follower))
+            keys += [(station_key(link, end), end, station) for end in (lead, follower)]
+            keys += [(device_key(link, end), end, device) for end, device in devices.items()]
     keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
-    return keys + processor_keys(network) + recorder_keys(network)
+    keys += processor_keys(network) + recorder_keys(network)
+    return [each for each in keys if parts is None or each[1] in parts or each[2] in parts]
 
 
 def load_keyring(layout: Layout, part: str) -> Keyring:

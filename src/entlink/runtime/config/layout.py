@@ -21,6 +21,8 @@ class Layout:
     directory: Path
     memory: VersionMemory | None = None
     """With take-over, a supervisor and its parts read the network file from this."""
+    excerpts: VersionMemory | None = None
+    """A supervisor keeps those of its parts here."""
 
     @property
     def awaits_version(self) -> bool:
@@ -89,7 +91,7 @@ class Layout:
         return self.directory / "takeover" / "etcd-user"
 
     def secrets(self, part: str) -> Path:
-        return self.directory / "secrets" / f"{part}.json"
+        return self.directory.joinpath(f"secrets/{part}.json")
 
     @property
     def rotation_file(self) -> Path:
@@ -97,7 +99,7 @@ class Layout:
         return self.directory / "rotation.json"
 
     def credential(self, node: str, app: str) -> Path:
-        return self.directory / "credentials" / node / f"{app}.json"
+        return self.directory.joinpath(f"credentials/{node}/{app}.json")
 
     def credential_files(self) -> list[Path]:
         return matching(self.directory, "credentials/*/*.json")

@@ -1,18 +1,23 @@
-"""The version of the network file that a host's processes share in memory.
+"""Forms of the network file that a host's processes share in memory.
 
-With take-over, a part must never start from a file that someone has put back meanwhile.
+With take-over, a part must never start from a file that someone has put back meanwhile. And no
+part should have to read more than its own excerpt.
 """
 
 import mmap
 import struct
+from collections.abc import Mapping
 from zlib import crc32
+
+from msgspec import msgpack
 
 from entlink.runtime.errors import NetworkError
 
 MAX_BYTES = 32 << 20
 """Pages that are never written cost nothing."""
 _HEADER = struct.Struct("II")
-_HALF_BYTES = _HEADER.size + MAX_BYTES
+"""The size and the checksum of the index, which has the same for each entry, after its offset."""
+_HALF_BYTES = 2 * MAX_BYTES
 
 
 class VersionMemory:
@@ -29,18 +34,27 @@ class VersionMemory:
     def is_empty(self) -> bool:
         return not self._map[0]
 
-    def read(self) -> bytes:
-        assert not self.is_empty
-        while True:  # Two writes can overtake a slow reader.
-            start = _start_of(self._map[0])
-            size, checksum = _HEADER.unpack_from(self._map, start)
-            data = self._map[start + _HEADER.size : start + _HEADER.size + size]
-            if crc32(data) == checksum:
+    def read(self, name: str = "") -> bytes | None:
+        while half := self._map[0]:  # Two writes can overtake a slow reader.
+            size, checksum = _HEADER.unpack_from(self._map, _start_of(half))
+            start = _start_of(half) + _HEADER.size
+            if not size or crc32(index := self._map[start : start + size]) != checksum:
+                continue
+            if (entry := msgpack.decode(index).get(name)) is None:
+                break
+            start += size + entry[0]
+            if crc32(data := self._map[start : start + entry[1]]) == entry[2]:
                 return data
+        return None
 
-    def write(self, data: bytes) -> None:
-        check_fits(data)
-        half, record = self._map[0] % 2 + 1, _HEADER.pack(len(data), crc32(data)) + data
+    def write(self, entries: Mapping[str, bytes]) -> None:
+        places, offset = {}, 0
+        for name, data in entries.items():
+            places[name], offset = (offset, len(data), crc32(data)), offset + len(data)
+        half, index = self._map[0] % 2 + 1, msgpack.encode(places)
+        record = b"".join([_HEADER.pack(len(index), crc32(index)), index, *entries.values()])
+        if len(record) > _HALF_BYTES:
+            raise NetworkError("the network is too large for one host's shared memory")
         self._map[_start_of(half) : _start_of(half) + len(record)] = record
         self._map[0] = half
 

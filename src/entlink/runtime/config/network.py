@@ -243,6 +243,14 @@ class Network(NetworkSettings, kw_only=True):
         """The parts whose secrets a host has: its own, and those for which it stands by."""
         return [name for name, part in self.parts.items() if host in part.hosts]
 
+    def parts_by_holder(self) -> dict[str, list[str]]:
+        """The same for every host at once."""
+        held: dict[str, list[str]] = {host: [] for host in self.hosts}
+        for name, part in self.parts.items():
+            for host in part.hosts:
+                held.setdefault(host, []).append(name)
+        return held
+
     def parts_on(self, host: str | None) -> list[str]:
         """The parts on one host, or with None all of them. Stations come first."""
         return [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]

@@ -1,6 +1,7 @@
 """Reads and writes network.json."""
 
 import json
+import os
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -14,6 +15,7 @@ from entlink.model.physics import Calibration
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
+    PROCESSOR_PREFIX,
     LinkEntry,
     Network,
     NetworkSettings,
@@ -47,7 +49,25 @@ class _StrictLink(Struct):
 
 
 def load_network(layout: Layout) -> Network:
-    return parse_network(_read(layout), layout.network_file)
+    if layout.memory and (data := layout.memory.read()):
+        return parse_checked(data, "the supervisor's version")
+    return parse_network(files.read_bytes(layout.network_file), layout.network_file)
+
+
+def parse_checked(data: bytes, source: object) -> Network:
+    """For a version from etcd, which its writer has checked and signed."""
+    network = files.decode(data, source, Network)
+    network.policy = _SUCCESSORS.get(network.policy, network.policy)
+    return network
+
+
+def stamp_of(layout: Layout) -> bytes:
+    """Excerpts count only while this is as it was. The warden's versions need no such test."""
+    with suppress(OSError):
+        if layout.memory is None:
+            at = os.stat(layout.network_file)
+            return b"%d %d %d" % (at.st_ino, at.st_size, at.st_ctime_ns)
+    return b""
 
 
 def parse_network(data: bytes, source: object) -> Network:
@@ -59,8 +79,14 @@ def parse_network(data: bytes, source: object) -> Network:
 
 def load_neighbourhood(layout: Layout, part: str) -> Network:
     """Only one part's links and their ends. The other entries are skipped, not parsed."""
+    if layout.excerpts and (shared := layout.excerpts.read(part)):
+        stamp, _, excerpt = shared.partition(b"\n")
+        if stamp == stamp_of(layout):
+            return msgspec.msgpack.decode(excerpt, type=Network)
+    if layout.memory or part.startswith(PROCESSOR_PREFIX):
+        return load_network(layout)
     source = layout.network_file
-    whole = files.decode(_read(layout), source, _Unparsed)
+    whole = files.decode(files.read_bytes(source), source, _Unparsed)
     if not any(part in entries for entries in (whole.nodes, whole.stations, whole.devices)):
         raise NetworkError(f"{source} has no node, station or device {part!r}")
     if is_hardware(part):
@@ -74,12 +100,6 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
     near = dict.fromkeys([part, *ends])
     whole.secret_marks = {part: whole.secret_marks[part]} if part in whole.secret_marks else {}
     return _checked(source, whole, (name for name in near if name in whole.nodes), links)
-
-
-def _read(layout: Layout) -> bytes:
-    if layout.memory is None or layout.memory.is_empty:
-        return files.read_bytes(layout.network_file)
-    return layout.memory.read()
 
 
 def _refuse_repeated_keys(data: bytes, source: object) -> None:

@@ -42,12 +42,13 @@ def can_move(network: Network, link: str, node: str) -> bool:
 
 def processor_keys(network: Network) -> list[tuple[str, str, str]]:
     """Returns each secret's key, with the two parts that have it."""
+    simulator = network.simulated_processors
     keys = [
         (processor_key(node), node, part)
-        for node in network.nodes
-        if (part := processor_of(network, node))
+        for node, entry in network.nodes.items()
+        if (part := entry.processor_part or simulator)
     ]
-    if simulator := network.simulated_processors:
+    if simulator:
         keys += [
             (parcel_key(link), entry.station, simulator)
             for link, entry in network.links.items()

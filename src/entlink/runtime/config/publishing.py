@@ -199,9 +199,11 @@ def _successor(layout: Layout, latest: Network | None) -> Network:
     keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
-    network.secret_marks = secret_marks.of_all(network, keyrings)
-    for host, entry in network.hosts.items():
-        entry.secrets = versions.fingerprint(network, host, keyrings, keys)
+    needed = secret_marks.needed(network, keyrings)
+    network.secret_marks = {part: secret_marks.of(each) for part, each in needed.items()}
+    for host, held in network.parts_by_holder().items():
+        own = {part: needed[part] for part in held}
+        network.hosts[host].secrets = versions.fingerprint(own, network, keys)
     return network
 
 

@@ -28,7 +28,7 @@ NewPort = Callable[[Network, str], int]
 
 def recorder_key(part: str, other: str) -> str:
     """Names the secret of a recorder and a node or a recorder. That with itself is operators'."""
-    return "recorder/" + "/".join(sorted((part, other)))
+    return f"recorder/{part}/{other}" if part < other else f"recorder/{other}/{part}"
 
 
 def recorder_keys(network: Network) -> list[tuple[str, str, str]]:
@@ -37,7 +37,7 @@ def recorder_keys(network: Network) -> list[tuple[str, str, str]]:
         itertools.product(network.nodes, network.recorders),
         itertools.combinations_with_replacement(network.recorders, 2),
     )
-    return [(recorder_key(*pair), *pair) for pair in pairs]
+    return [(recorder_key(part, other), part, other) for part, other in pairs]
 
 
 def token(secret: bytes, incarnation: int = 0) -> str:

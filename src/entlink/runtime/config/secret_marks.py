@@ -35,8 +35,8 @@ def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyri
     """Just the entries that `network` has a use for. One that is missing is empty."""
     found = {part: Keyring(identities=each.identities) for part, each in keyrings.items()}
     removed = {removed_key(link): link for link in network.removed_links}
-    for key, *parts in shared_keys(network):
-        for part in found.keys() & parts:
+    for key, *parts in shared_keys(network, found):
+        for part in filter(found.__contains__, parts):
             found[part].shared[key] = (
                 secrets_after_removal(network, keyrings[part], removed[key])
                 if key in removed
@@ -48,9 +48,8 @@ def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyri
     return found
 
 
-def of_all(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, bytes]:
-    found = needed(network, keyrings)
-    return {part: b"".join(sorted(_marks_in(each))) for part, each in found.items()}
+def of(needed: Keyring) -> bytes:
+    return b"".join(sorted(_marks_in(needed)))
 
 
 def complete_parts(network: Network, keyrings: Mapping[str, Keyring]) -> set[str]:

@@ -6,11 +6,12 @@ from pathlib import Path
 
 import msgspec
 
-from entlink.runtime.config import files, secret_marks
+from entlink.runtime.config import files
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.config.network_file import parse_network
 from entlink.system.paths import exists
 
 _KEPT = 16
@@ -42,17 +43,17 @@ def last_taken_on(layout: Layout) -> Version:
 
 
 def _read(path: Path) -> Version:
-    return Version.parse(files.read_bytes(path), path)
+    """A host's network file may have been edited by hand."""
+    data = files.read_bytes(path)
+    is_copy = path.stem.isdecimal()
+    return Version.parse(data, path) if is_copy else Version(parse_network(data, path), data)
 
 
-def fingerprint(
-    network: Network, host: str, keyrings: Mapping[str, Keyring], hosts_keys: list[bytes]
-) -> str:
+def fingerprint(needed: Mapping[str, Keyring], network: Network, hosts_keys: list[bytes]) -> str:
     """It shows whether a host has the secrets that it needs, and gives none of them away."""
-    held = {part: keyrings.get(part, Keyring()) for part in network.parts_held_by(host)}
-    needed: dict[str, object] = {".rotated keys": hosts_keys} if hosts_keys[1:] else {}
-    for part, keyring in secret_marks.needed(network, held).items():
-        needed |= {f"{part} {key}": secrets for key, secrets in keyring.shared.items()}
+    facts: dict[str, object] = {".rotated keys": hosts_keys} if hosts_keys[1:] else {}
+    for part, keyring in needed.items():
+        facts |= {f"{part} {key}": secrets for key, secrets in keyring.shared.items()}
         if part in network.nodes:
-            needed[part] = keyring.token_digests, keyring.identities
-    return hashlib.sha256(msgspec.json.encode(needed, order="sorted")).hexdigest()[:16]
+            facts[part] = keyring.token_digests, keyring.identities
+    return hashlib.sha256(msgspec.json.encode(facts, order="sorted")).hexdigest()[:16]

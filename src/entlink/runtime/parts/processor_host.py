@@ -10,7 +10,7 @@ from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import DEFAULT_DRIVER, HardwareEntry, Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.config.processors import parcel_secrets, served_by
 from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.drivers.loading import Driver
@@ -54,7 +54,7 @@ class ProcessorHost(CoreHost):
     abandon = stop
 
     def _read_files(self, old: Network | None) -> HardwareEntry:
-        network = load_network(self._layout)
+        network = load_neighbourhood(self._layout, self._name)
         if self._name not in network.hardware:
             raise NetworkError(f"{self._layout.network_file} has no processor {self._name!r}")
         check_is_current(self._layout, network, self._name, old)

@@ -24,8 +24,9 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import changes, files, incarnations, upkeep
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.memory import VersionMemory
 from entlink.runtime.config.network import is_hardware, is_node
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import load_network, stamp_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control, locks
@@ -34,7 +35,7 @@ from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.batons import Batons
-from entlink.runtime.supervision.news import News, concerned_parts
+from entlink.runtime.supervision.news import News
 from entlink.system.paths import exists
 
 NODE_NICENESS, THRONG_NICENESS = 7, 15
@@ -102,10 +103,10 @@ class Fleet:
         cpu_share: float = 1,
     ) -> None:
         self._loop = loop
-        self._layout = layout
+        self._layout = layout = replace(layout, excerpts=VersionMemory())
         self._host = host
         changes.follow_moves(layout)
-        self._network = self._told = load_network(layout)
+        stamp, self._network = stamp_of(layout), load_network(layout)
         self.parts = self._network.placed_on(host)
         upkeep.tidy_up(layout, self._network)
         self._has_version = layout.memory is None
@@ -135,7 +136,8 @@ class Fleet:
         self._options = options
         marks_file = layout.run / f"{locks.supervisor_name(host)}.marks.json"
         self._batons = Batons(marks_file, options.baton, host)
-        self._news = News(self._cpus)
+        self._news = News(layout, self._cpus)
+        self._news.share(self._network, self.parts, stamp)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._affinity = CpuAffinity(
             cpus,
@@ -246,12 +248,10 @@ class Fleet:
 
     def follow_version(self) -> None:
         """Take on the version that the warden has put in memory."""
-        running = list(self._children)
+        running, old = list(self._children), self._network
         self.rearrange()
-        old, self._told = self._told, self._network
-        concerned = filter(concerned_parts(old, self._told).__contains__, running)
-        is_move = old.incarnations != self._told.incarnations
-        self._news.add([*concerned], linux.now_ns(), is_move=is_move)
+        is_move = old.incarnations != self._network.incarnations
+        self._news.tell(running, linux.now_ns(), is_move=is_move)
 
     def rearrange(self) -> list[str]:
         """Stop the parts that left the network file, and start new and failed ones afresh.
@@ -261,10 +261,11 @@ class Fleet:
         if self._layout.awaits_version:
             return []
         changes.follow_moves(self._layout)
-        network = load_network(self._layout)
+        stamp, network = stamp_of(self._layout), load_network(self._layout)
         before = self.parts
         parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
+        self._news.share(network, parts, stamp)
         upkeep.tidy_up(self._layout, network)
         if self._has_version:
             self.first_runs |= {*parts} - {*before}

@@ -1,52 +1,56 @@
 """Tells a host's parts of a new version of the network file, without holding up their orders.
 
-A reload costs a node about 6 ms. If all of a host's parts spent that at once, they would take the
-machine for overloaded.
+A reload costs a node a few milliseconds. If all of a host's parts spent that at once, they would
+take the machine for overloaded.
 """
 
+import hashlib
 from collections.abc import Collection
+from contextlib import suppress
 
-from entlink.model.names import ends_of
+from msgspec import UNSET, msgpack
+from msgspec.structs import replace
+
 from entlink.model.time import MS, NEVER
-from entlink.runtime.config.network import Network
-from entlink.runtime.config.processors import processor_of
+from entlink.runtime.config.excerpts import excerpts
+from entlink.runtime.config.keyring import load_keyring
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.errors import NetworkError
 
 _GAP_ON_ONE_CPU_NS = 50 * MS
 _ALL_WITHIN_NS, _OF_A_MOVE_WITHIN_NS = 500 * MS, 80 * MS
 """The parts that have moved take about as long to start."""
-_CHANGED_BY_MOVES = (
-    *("nodes", "stations", "processors", "recorders"),
-    *("incarnations", "arrivals", "revision"),
-)
-
-
-def concerned_parts(old: Network, new: Network) -> set[str]:
-    """A move concerns only the parts that talk to a moved one. Any other edit concerns all."""
-    before, parts = old.parts, new.parts
-    moved = {part for part in parts if old.incarnation(part) != new.incarnation(part)}
-    others = (field for field in Network.__struct_fields__ if field not in _CHANGED_BY_MOVES)
-    is_edited = any(getattr(old, field) != getattr(new, field) for field in others) or any(
-        before.get(part) != parts.get(part) for part in (before.keys() | parts) - moved
-    )
-    has_skipped = new.revision.number > old.revision.number + 1  # A part may have read that one.
-    if is_edited or has_skipped:
-        return set(parts)
-    groups = [{*ends_of(link)} for link in new.removed_links]
-    groups += [{*ends_of(name), at.station, *at.devices.values()} for name, at in new.links.items()]
-    groups += [{node, processor_of(new, node) or node} for node in new.nodes]
-    groups += [
-        {part, recorder} for part in (*new.nodes, *new.recorders) for recorder in new.recorders
-    ]
-    return moved.union(*(group for group in groups if group & moved))
 
 
 class News:
-    def __init__(self, cpus: float) -> None:
+    def __init__(self, layout: Layout, cpus: float) -> None:
         self.due_at = NEVER
+        self._layout = layout
         self._longest_gap_ns = self._gap_ns = int(_GAP_ON_ONE_CPU_NS / cpus)
         self._untold: list[str] = []
+        self._digests: dict[str, bytes] = {}
+        self._concerned: set[str] = set()
 
-    def add(self, parts: Collection[str], now: int, *, is_move: bool) -> None:
+    def share(self, network: Network, parts: Collection[str], stamp: bytes) -> None:
+        """Give the parts their excerpts, and note whose excerpt or secrets have changed."""
+        assert self._layout.excerpts is not None
+        found = excerpts(network, parts)
+        shared = {part: b"%b\n%b" % (stamp, msgpack.encode(each)) for part, each in found.items()}
+        self._layout.excerpts.write(shared)
+        had, self._digests = self._digests, {at: self._digest(at, found[at]) for at in found}
+        self._concerned |= {at for at in parts if had.get(at, b"") != self._digests.get(at)}
+
+    def _digest(self, part: str, excerpt: Network) -> bytes:
+        keyring = None
+        with suppress(NetworkError):
+            keyring = replace(load_keyring(self._layout, part), exported_with=UNSET)
+        facts = replace(excerpt, revision=Revision()), keyring
+        return hashlib.sha256(msgpack.encode(facts)).digest()
+
+    def tell(self, running: Collection[str], now: int, *, is_move: bool) -> None:
+        """Begin to reload those that are concerned."""
+        parts, self._concerned = [*filter(self._concerned.__contains__, running)], set()
         self._untold = list(dict.fromkeys([*self._untold, *parts]))
         if self._untold:
             within_ns = _OF_A_MOVE_WITHIN_NS if is_move else _ALL_WITHIN_NS

@@ -8,7 +8,7 @@ from threading import Lock
 
 from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
-from entlink.runtime.config.keyring import load_keyring
+from entlink.runtime.config.keyring import Keyring, load_keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.config.vault import readable_keyrings, save_keyrings
@@ -34,8 +34,8 @@ class Custody:
         self._has_news = self._is_in_doubt = False
         self._noting = Lock()
         self._secrets_stamps: dict[Path, int] = {}
-        if self.is_confirmed:  # An earlier warden of this supervisor has died.
-            self.version = Version.parse(self._memory.read(), "the supervisor's version")
+        if data := self._memory.read():  # An earlier warden of this supervisor has died.
+            self.version = Version.parse(data, "the supervisor's version")
             signal_supervisor(control.RELOAD)
         else:
             self.version = versions.newest(layout)
@@ -59,7 +59,7 @@ class Custody:
         with self._noting:
             if not self._is_in_doubt:
                 recall.remember(self._layout, version.network, self._host)
-            self._memory.write(version.data)
+            self._memory.write({"": version.data})
             self.version = version
         self._signal_supervisor(control.NEW_VERSION)
         self._check_secrets()
@@ -85,7 +85,7 @@ class Custody:
         if self._has_news and (self._has_all_secrets or not is_copying):
             log.info("has its new secrets")
             self._has_news = False
-            self._signal_supervisor(control.RELOAD)
+            self._signal_supervisor(control.NEW_VERSION)
         if self.is_confirmed and files.stamp(self._layout.network_file) != self._file_stamp:
             self._save(self.version)
 
@@ -147,7 +147,8 @@ class Custody:
                 keyrings[part] = load_keyring(layout, part)
         with suppress(NetworkError):
             keys = hosts_keys.read_keys(layout)
-        self.secrets = versions.fingerprint(network, self._host, keyrings, keys)
+        needed = secret_marks.needed(network, dict.fromkeys(held, Keyring()) | keyrings)
+        self.secrets = versions.fingerprint(needed, network, keys)
         complete = (
             {*held} if self._has_all_secrets else secret_marks.complete_parts(network, keyrings)
         )

@@ -106,7 +106,11 @@ def prepare(
         )
         key = os.urandom(32)
         export_hosts(layout, {kit.folder.name: kit.layout.directory for kit in kits})
+        write_scenario(scenario, kits[0].scenario)
+        for kit in kits[1:]:
+            kit.scenario.mkdir()
+            for file in kits[0].scenario.iterdir():
+                files.link_or_copy(file, kit.scenario / file.name, files.PUBLIC)
         for host, kit in zip(hosts, kits, strict=True):
-            write_scenario(scenario, kit.scenario)
             files.write_private({kit.manifest: Manifest(plan, host, key)})
     return kits
