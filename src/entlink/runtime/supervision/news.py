@@ -29,7 +29,7 @@ class News:
         self._layout = layout
         self._longest_gap_ns = self._gap_ns = int(_GAP_ON_ONE_CPU_NS / cpus)
         self._untold: list[str] = []
-        self._digests: dict[str, bytes] = {}
+        self._facts: dict[str, object] = {}
         self._concerned: set[str] = set()
 
     def share(self, network: Network, parts: Collection[str], stamp: bytes) -> None:
@@ -38,15 +38,15 @@ class News:
         found = excerpts(network, parts)
         shared = {part: b"%b\n%b" % (stamp, msgpack.encode(each)) for part, each in found.items()}
         self._layout.excerpts.write(shared)
-        had, self._digests = self._digests, {at: self._digest(at, found[at]) for at in found}
-        self._concerned |= {at for at in parts if had.get(at, b"") != self._digests.get(at)}
+        had, self._facts = self._facts, {at: self._facts_of(at, found[at]) for at in found}
+        self._concerned |= {at for at in parts if at not in found or had.get(at) != self._facts[at]}
 
-    def _digest(self, part: str, excerpt: Network) -> bytes:
+    def _facts_of(self, part: str, excerpt: Network) -> object:
         keyring = None
         with suppress(NetworkError):
             keyring = replace(load_keyring(self._layout, part), exported_with=UNSET)
-        facts = replace(excerpt, revision=Revision()), keyring
-        return hashlib.sha256(msgpack.encode(facts)).digest()
+        digest = hashlib.sha256(msgpack.encode(keyring)).digest()
+        return replace(excerpt, revision=Revision()), digest
 
     def tell(self, running: Collection[str], now: int, *, is_move: bool) -> None:
         """Begin to reload those that are concerned."""
