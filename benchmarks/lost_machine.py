@@ -1,21 +1,29 @@
-"""What the loss of a real machine cost a replay of `entlink multihost`, second by second.
+"""What the loss of real machines cost a replay of `entlink multihost`, and whether its bills hold.
 
-python -m benchmarks.lost_machine KIT CALM STRUCK
+python -m benchmarks.lost_machine KIT RUN [HOST ...] [--usage FILE]
 
-KIT is the lost host's kit. CALM and STRUCK are merged runs of one scenario, without the fault and
-with it. The outage is the longest spell in which orders on the host's links were refused because a
-link was out of service, or their receiver was not back.
+KIT is any kit of the merged RUN, in which the HOSTs were lost. FILE has the output of
+`entlink usage --per total --json`, taken once the orders were over. The outage is the longest spell
+in which orders on links that kept one end were refused because a link was out of service, or their
+receiver was not back.
 """
 
+import argparse
 import csv
-import sys
 from collections import Counter
 from pathlib import Path
 
+import msgspec
+
+from entlink.lab.audit.evidence.files import read_history
+from entlink.lab.audit.records import HISTORY
 from entlink.lab.bench.multihost.kit import Kit, Manifest
 from entlink.lab.bench.report.recovery import OUT_OF_SERVICE
 from entlink.lab.scenario import read_scenario
+from entlink.lab.usage_check import disagreements
+from entlink.lab.virtual.bills import Bill
 from entlink.runtime.config import files
+from entlink.wire.queries import UsageRow
 
 SPELL_GAP_S = 0.5
 
@@ -31,39 +39,53 @@ def longest_spell(times_s):
     return longest[0], longest[-1]
 
 
-def rows_of(run):
+def print_outage(kit, run, hosts):
+    host_of = files.read(Kit(kit).manifest, Manifest).plan.node_hosts
+    orders = read_scenario(run / "scenario").orders
+    ends_lost = [sum(host_of[node] in hosts for node in (o.node, o.peer)) for o in orders]
     with (run / "results.csv").open() as file:
-        return list(csv.DictReader(file))
-
-
-def main(kit, calm, struck):
-    manifest = files.read(Kit(kit).manifest, Manifest)
-    host_of, orders = manifest.plan.node_hosts, read_scenario(calm / "scenario").orders
-    is_hit = [manifest.host in (host_of[order.node], host_of[order.peer]) for order in orders]
-
-    def fulfilled(run):
-        results = zip(orders, rows_of(run), is_hit, strict=True)
-        return Counter(
-            (hit, int(o.at_s)) for o, row, hit in results if row["outcome"] == "fulfilled"
-        )
+        results = list(zip(orders, csv.DictReader(file), ends_lost, strict=True))
 
     def outage(reasons):
-        results = zip(orders, rows_of(struck), is_hit, strict=True)
-        return longest_spell(o.at_s for o, row, hit in results if hit and row["reason"] in reasons)
+        hit = (o.at_s for o, row, lost in results if lost == 1 and row["reason"] in reasons)
+        return longest_spell(hit)
 
-    first_s, links_s = outage(OUT_OF_SERVICE)
-    _, receivers_s = outage({*OUT_OF_SERVICE, "not_accepting"})
-    before, after = fulfilled(calm), fulfilled(struck)
-    seconds = range(int(first_s), int(orders[-1].at_s))
-    print(f"links were out of service from {first_s:.2f} s, for {links_s - first_s:.2f} s")
-    print(f"the last receiver was back after {receivers_s - first_s:.2f} s")
-    for label, hit in (("its links", True), ("the others", False)):
-        whole = sum(after[hit, s] for s in seconds) / sum(before[hit, s] for s in seconds)
-        each = (f"{after[hit, s] / max(before[hit, s], 1):.2f}" for s in seconds)
-        print(f"{label}, against the calm run: {whole:.3f} from then on;", *each)
+    if hosts:
+        first_s, links_s = outage(OUT_OF_SERVICE)
+        _, receivers_s = outage({*OUT_OF_SERVICE, "not_accepting"})
+        print(f"links were out of service from {first_s:.2f} s, for {links_s - first_s:.2f} s")
+        print(f"the last receiver was back after {receivers_s - first_s:.2f} s")
+    offered = Counter((lost, int(o.at_s)) for o, _, lost in results)
+    served = Counter(
+        (lost, int(o.at_s)) for o, row, lost in results if row["outcome"] == "fulfilled"
+    )
+    for lost in sorted({*ends_lost}):
+        keys = sorted(key for key in offered if key[0] == lost)
+        each = (f"{served[key] / offered[key]:.3f}" for key in keys)
+        print(f"orders fulfilled in each second, with {lost} ends lost:", *each)
+
+
+def print_bills(run, usage):
+    answer = msgspec.json.decode(usage.read_bytes())
+    print("the links' bills:", dict(Counter(link["state"] for link in answer["links"])))
+    lossy = {link["link"] for link in answer["links"] if link["state"] != "complete"}
+    accounts = Bill({}, msgspec.convert(answer["rows"], list[UsageRow]), []).accounts
+    wrong = [*disagreements(read_history(run / HISTORY), accounts, lossy)]
+    print(f"{len(wrong)} figures of {len(accounts):,} accounts differ from the clients' records")
+    print(*wrong[:5], sep="\n")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kit", type=Path, metavar="KIT")
+    parser.add_argument("run", type=Path, metavar="RUN")
+    parser.add_argument("hosts", nargs="*", metavar="HOST")
+    parser.add_argument("--usage", type=Path, metavar="FILE")
+    args = parser.parse_args()
+    print_outage(args.kit, args.run, args.hosts)
+    if args.usage:
+        print_bills(args.run, args.usage)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 4:
-        sys.exit(__doc__)
-    main(*map(Path, sys.argv[1:]))
+    main()

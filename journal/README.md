@@ -31,6 +31,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [What the record store and the fixes cost](cost-of-the-record-store.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The country on separate machines](country.md)
 - [What tickets, the flat path and one pace gained together](figures-with-tickets.md)
 - [IDs that a client makes up](made-up-ids.md)
 - [Restarts, copies and crowds](restarts-copies-and-crowds.md)

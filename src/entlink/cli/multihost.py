@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST,...",
         help="with --etcd: hosts that you will strike, whose applications run on the standbys",
     )
+    step.add_argument("--records", default="", metavar="URL", help="a postgresql:// database")
     add_settings(step)
     add_takeover_options(step)
     step.set_defaults(step=_prepare)
@@ -80,9 +81,8 @@ def _prepare(args: argparse.Namespace) -> int:
     if hosting_for(scenario.faults):
         raise CommandError("only `entlink bench` can strike a whole host")
     settings, takeover = settings_of(args), plan_of(args)
-    for kit in prepare(
-        title, scenario, settings, hosts, args.base_port, args.out, takeover, args.expendable
-    ):
+    places = hosts, args.base_port, args.out
+    for kit in prepare(title, scenario, settings, *places, takeover, args.expendable, args.records):
         print(kit.folder)
     return 0
 

@@ -35,6 +35,7 @@ def create_network_for(
     hosts: Iterable[str] = (),
     base_port: int | None = None,
     takeover: TakeoverPlan | None = None,
+    records: str = "",
 ) -> Layout:
     named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
     layout = create_network(
@@ -47,6 +48,7 @@ def create_network_for(
         policy=settings.policy,
         retention_s=settings.retention_s,
         takeover=takeover,
+        records=records,
     )
     links = Counter(end for link in scenario.links for end in (link.a, link.b))
     if (count := settings.workers) and (hubs := [node for node in links if links[node] >= count]):

@@ -23,6 +23,9 @@ DATABASE = "database"
 FIRST_TWINS = f"{RECORDER_PREFIX}0", f"{RECORDER_PREFIX}1"
 
 Shared = Mapping[str, tuple[bytes, ...]]
+NODES_A_RECORDER, MOST_FIRST = 750, 4
+"""A database takes hardly more orders a second from more recorders."""
+
 NewPort = Callable[[Network, str], int]
 
 
@@ -89,8 +92,8 @@ def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, R
 
 
 def add_first(network: Network, url: str, new_port: NewPort, spares: Sequence[str] = ()) -> None:
-    """A database needs one recorder. Otherwise there are two, on two hosts if possible."""
-    for _ in range(1 if url else 2):
+    """A database's recorders share the nodes. Without one there are two twins, on two hosts."""
+    for _ in range(min(-(-len(network.nodes) // NODES_A_RECORDER), MOST_FIRST) if url else 2):
         add(network, url, None, new_port, spares)
 
 
