@@ -11,7 +11,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from entlink.model.names import ends_of
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import HardwareEntry, Network
 from entlink.runtime.config.processors import processor_of
 
 T = TypeVar("T")
@@ -41,19 +41,18 @@ def _excerpt(
         for name, node in _only(network.nodes, [part, *ends, *served]).items()
     }
     own = _only(network.links, links)
-    near = {part, *nodes, network.simulated_processors or part}
+    near = {part, *nodes}
     near |= {at for link in own.values() for at in (link.station, *link.devices.values())}
-    near |= {node.processor_part for node in nodes.values()}
-    names = sorted(near.union(network.recorders) if part in nodes else near)
+    simulator = network.simulated_processors or ""
+    if part in nodes:
+        near |= {simulator, *network.recorders, *(at.processor_part for at in nodes.values())}
+    tables = {table: _only(getattr(network, table), sorted(near)) for table in _BY_PART}
+    tables |= {table: _only(getattr(network, table), [*links, *removed]) for table in _BY_LINK}
+    if simulator:  # A station only shares secrets with it, wherever it is.
+        tables["processors"].setdefault(simulator, HardwareEntry("", 1))
+    marks = _only(network.secret_marks, [part])
     return replace(
-        network,
-        nodes=nodes,
-        links=own,
-        hosts={},
-        retired_keys=(),
-        secret_marks=_only(network.secret_marks, [part]),
-        **{table: _only(getattr(network, table), names) for table in _BY_PART},
-        **{table: _only(getattr(network, table), [*links, *removed]) for table in _BY_LINK},
+        network, nodes=nodes, links=own, hosts={}, retired_keys=(), secret_marks=marks, **tables
     )
 
 
