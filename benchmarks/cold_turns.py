@@ -7,6 +7,7 @@ every turn. Both run at once and place the same orders, so their ratio is good t
 """
 
 import gc
+import importlib.util
 import mmap
 import os
 import subprocess
@@ -39,6 +40,8 @@ def measure(start_at):
     for name in "_read_datagrams", "_read_stream", "_synced":
         setattr(NodeProcess, name, timed(getattr(NodeProcess, name)))
     Node.advance, take_turn = timed(Node.advance), NodeProcess._take_turn
+    if importlib.util.find_spec(hot_code := "entlink.runtime.parts.hot_code"):
+        heap.replaced = importlib.import_module(hot_code).gather(rehearse)
     rehearse()
     NodeProcess._take_turn = lambda process: os.sched_yield() or take_turn(process)
     heap.prepare_to_share()

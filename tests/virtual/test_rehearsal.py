@@ -1,4 +1,6 @@
 import logging
+import subprocess
+import sys
 from collections import Counter
 
 from entlink.lab.audit import records
@@ -10,3 +12,19 @@ def test_the_rehearsal_runs_each_path_often_enough_and_logs_nothing(caplog):
     kinds = Counter(map(type, rehearse().history))
     assert min(kinds[kind] for kind in (records.Stored, records.Measured, records.Refused)) >= 10
     assert not caplog.records and logging.getLogger().isEnabledFor(logging.INFO)
+
+
+_GATHERING = """
+from entlink.lab.virtual.rehearsal import rehearse
+from entlink.link.end import End
+from entlink.runtime.parts import hot_code
+
+receive, history = End.receive, repr(rehearse(1).history)
+replaced = hot_code.gather(lambda: rehearse(1))
+assert End.receive is not receive and End.receive.__code__ is receive.__code__
+assert repr(rehearse(1).history) == history
+"""
+
+
+def test_gathered_code_does_just_what_the_scattered_code_did():
+    subprocess.run([sys.executable, "-c", _GATHERING], check=True)

@@ -25,12 +25,12 @@ _ORDERS = (
 )
 
 
-def rehearse() -> Cluster:
+def rehearse(rounds: int = _ROUNDS) -> Cluster:
     logging.disable()
     try:
         cluster = Cluster([_LINK], timing=_TIMING)
         both_ways = (*_ORDERS, *(replace(order, node="b", peer="a") for order in _ORDERS))
-        for row, order in enumerate(both_ways * _ROUNDS):
+        for row, order in enumerate(both_ways * rounds):
             application = cluster.app(order.node)
             application.post(application.player.submit, row, replace(order, at_s=cluster.now_s))
             cluster.run(_GAP_S)

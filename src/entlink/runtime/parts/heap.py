@@ -42,12 +42,13 @@ def prepare_to_share() -> None:
     _clear_method_cache()  # What only it holds must be freed before the holes are filled.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
-    _fill_all_holes()
+    fill_holes()
     _replace_cached_keys()
-    _fill_all_holes()
+    fill_holes()
 
 
-def _fill_all_holes() -> None:
+def fill_holes() -> None:
+    """New objects then lie side by side."""
     for size in _SMALL_BLOCK_SIZES:
         _fill_holes(ctypes.pythonapi["PyObject_Malloc"], size, size)
     _fill_holes(libc["malloc"], 1, _CHUNK_BYTES)

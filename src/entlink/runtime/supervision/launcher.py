@@ -7,6 +7,7 @@ ends when its owner does, and the kernel ends its children when it does.
 import importlib
 import logging
 import signal
+from functools import partial
 from multiprocessing.connection import Connection
 
 from entlink.model.time import NEVER
@@ -14,7 +15,7 @@ from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
-from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.parts import control, heap, hot_code, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, WardenOptions
 from entlink.runtime.parts.desk import Desk, DeskAnswer
 from entlink.runtime.supervision.fleet import Fleet
@@ -64,7 +65,9 @@ class Launcher:
     def serve(self) -> None:
         warden = self._warden
         if len(warden.held_parts if warden else self._fleet.parts) >= REHEARSES_FOR_PARTS:
-            importlib.import_module(REHEARSAL).rehearse()
+            rehearse = importlib.import_module(REHEARSAL).rehearse
+            self._replaced_code = hot_code.gather(partial(rehearse, rounds=1))
+            rehearse()
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
