@@ -513,5 +513,5 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 - **`bench --virtual --delays` is tested only with orders that have their own IDs.** On tickets its author found hand-overs 5% too short.
 - **The legs of groups lost checks O1 to O6, O13 and O14** when the check of lost hosts was merged. CI ran neither form.
 - **Checks 1.4 and 1.16 accept a ticket's pair in doubt if the first crash came before its order.** That is the contract's condition, since the first end had not caught up. It was read, but no fault was planted.
-- **Check 3.2 no longer holds a successor to the deadline of an order that it had not yet taken over, if its `resume` gave up then and the other end was down.** One long run in three broke it so. The holder was killed, and its successor's `resume` waited for the other node, which came back 0.8 s after the deadline. The successor then learnt `failed`. Promise 3 is made to the holder. A second reading agreed, and narrowed the excuse. No fault was planted, and nothing bounds the wait after the later take-over.
-- **A returned holder can go unheard after a long removal.** The known issues have it. Its expected failure rests on one seed, so a change to the messages can make it pass.
+- **Check 3.2 no longer holds a successor to the deadline of an order that it had not yet taken over, if its `resume` gave up then and the other end was down.** One long run in three broke it so. The holder was killed, and its successor's `resume` waited for the other node, which came back 0.8 s after the deadline. The successor then learnt `failed`. Promise 3 is made to the holder. A second reading agreed, and narrowed the excuse. succession.py now judges every successor, allows a calm second after the later take-over, and is tested on seven forged lives.
+- **A returned holder could go unheard after a long removal.** That is [mended](overdue-orders.md), and the audit's allowance for an early `unconfirmed` is gone.

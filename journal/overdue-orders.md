@@ -23,6 +23,16 @@ next housekeeping, so a program that polls for a state other than `running` woul
 its holder. No wait is right for both. The wait was the retention time, and is now the deadline, but at least 15 s, which covers a
 removal that is undone at once. The verdict of a holder that returns later still replaces `unconfirmed` in look-ups.
 
+The retention time stayed as a second bound, so a short one gave `unconfirmed` before the deadline, and the audit was loosened for that. Both are undone, at no cost: the order was kept until its deadline anyway.
+A node that returned after its neighbour had forgotten the order also dropped it, and told the holder `recorded` of a verdict that went nowhere.
+
+| Option | Result |
+|---|---|
+| The neighbour keeps such orders for good. | A removed link would never go. |
+| The returning node brings the order back. | The receiver would get a second outcome, and one stamp marks all that has been forgotten. |
+| The store takes a holder's word. | It lacks the requester's record, by which a false `fulfilled` is known. |
+| The requester's end keeps the record among those that it owes its clients, and sends it to the stores with the verdict. | Chosen. That table is bounded already. It also serves a far holder that is cut off for longer than the retention time. |
+
 **`history_lost`.** A node gave that reason whenever a new client came too late for an order that both ends had restarted under.
 The disks only might have been old. It now gives no reason unless both were restored. The audit had excused any early `unconfirmed`
 with that reason. It now wants two lost disks for the reason, at either end.

@@ -161,3 +161,15 @@ The search found these faults in the first version of the books.
 | An end that lacked the link, or was alone, confirmed a lane's retiring. Its peer returned with the book, whose doubt nobody then cleared. | `retire` waits for both ends. An error does not do, as an idle client has no timer to repeat it. To drop the connection when a link appears would fail the client's other orders. |
 | An old disk, alone, heard the failure of an order that only its absent peer had. It dropped that as expired, since earlier orders of the epoch had. | It dates such a verdict with the epoch to come. |
 | Two old disks put a billed order in doubt, and look-ups said so while the store was down. | A look-up of a ticket in doubt waits for every store that is connected, and says `catching_up` if none answers. |
+
+## Tickets that are in doubt twice
+
+Two old disks can reopen a book whose lane was retired, and the notice then lists tickets that were fulfilled and billed. No protocol avoids that.
+
+| One run | The other |
+|---|---|
+| Both disks are copied with the book open. A ticket is fulfilled and billed. Its holder exits, and both nodes restart from the copies. | The site loses power just after that ticket's pair has reached the requester alone. No disk has the order, and the holder dies. Promise 1 demands the notice. |
+
+The disks are the same in both runs. A store can tell them apart only if it answers, and a notice that waited for one would still list the tickets that a holder restores a moment later.
+So the notice speaks only of pairs that the receiver never got, which is true in both runs. A holder that still runs could clear the lane again, but it no longer has the terms to restore its orders.
+Clearing would then call used tickets `unknown`, which is less true than `in_doubt`.

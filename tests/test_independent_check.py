@@ -6,8 +6,9 @@ import threading
 
 import pytest
 
-from checks.independent.checker import doctor, files
+from checks.independent.checker import doctor, files, succession
 from checks.independent.checker.findings import Findings
+from checks.independent.checker.history import History
 from checks.independent.checker.hosts import Groups
 from checks.independent.checker.verdict import judge
 from checks.independent.recorder import drills, run
@@ -153,3 +154,36 @@ def test_only_waits_for_a_cpu_excuse_an_answer_that_is_20_ms_late(spans_ms, is_b
     checker = Groups(part, None, None, Findings())
     checker.on_time("in time", {"t": 320 * MS}, asked=0, deadline_ms=300)
     assert bool(checker.findings.broken) == is_broken
+
+
+@pytest.mark.parametrize(
+    ("gave_up_ms", "down_ms", "took_over_ms", "told_ms", "is_broken"),
+    [
+        pytest.param(None, None, 9000, 9990, False, id="in time"),
+        pytest.param(None, None, 9000, 10_030, True, id="late with the order"),
+        pytest.param(None, (8000, 10_800), 10_900, 10_901, True, id="it never gave up"),
+        pytest.param(10_000, None, 10_900, 10_901, True, id="the peer was up"),
+        pytest.param(10_500, (8000, 10_800), 10_900, 10_901, True, id="it gave up late"),
+        pytest.param(10_000, (8000, 10_800), 10_900, 10_901, False, id="it lacked the peer"),
+        pytest.param(10_000, (8000, 10_800), 13_000, 14_500, True, id="late once it has the order"),
+    ],
+)
+def test_a_successor_has_the_deadline_of_10_s_unless_it_lacked_the_peer(
+    gave_up_ms, down_ms, took_over_ms, told_ms, is_broken
+):
+    def life(name, began_ms, *entries):
+        header = {"role": "application", "name": name, "clock": "", "node": "a", "app": "x"}
+        timed = [(kind, ms, more) for kind, ms, more in entries if ms is not None]
+        said = [{"kind": kind, "t": ms * MS, "order": "a/x/1", **more} for kind, ms, more in timed]
+        return [header | {"t": began_ms * MS}, *said]
+
+    first = life("first", 0, ("submit", 0, {"peer": "b", "terms": {"deadline_ms": 10_000}}))
+    steps = ("resumed", 8500, {}), ("detached", gave_up_ms, {}), ("took_over", took_over_ms, {})
+    second = life("second", 8000, *steps, ("outcome", told_ms, {"state": "failed"}))
+    conductor = [{"role": "conductor", "clock": "", "t": 0}]
+    if down_ms:
+        kill = {"name": "", "action": "kill", "target": "b", "links": ["a:b"]}
+        conductor.append(kill | {"kind": "fault", "t": down_ms[0] * MS})
+        conductor.append(kill | {"kind": "fault_ended", "t": down_ms[1] * MS})
+    succession.check(History([first, second, conductor]), findings := Findings())
+    assert list(findings.broken) == ["3.2 by the deadline"] * is_broken

@@ -66,7 +66,7 @@ def test_unsaved_pairs_are_void_after_a_removal_and_one_restart(
 
 @ENDS
 @pytest.mark.parametrize(
-    ("deadline_s", "retention_s", "wait_s"), [(5, 3600, 15), (40, 3600, 40), (3600, 30, 30)]
+    ("deadline_s", "retention_s", "wait_s"), [(5, 3600, 15), (40, 3600, 40), (100, 5, 100)]
 )
 def test_a_receiver_waits_only_so_long_for_a_node_that_has_left(
     requester, receiver, deadline_s, retention_s, wait_s

@@ -1,7 +1,5 @@
 """The record stores make up for what both of a link's disks have lost, and hold no order up."""
 
-from random import Random
-
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +7,6 @@ from entlink.client.book import OrderBook
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.virtual.bills import bill
-from entlink.lab.virtual.search.double_crashes import with_lanes
 from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.timing import Timing
@@ -271,7 +268,24 @@ def test_a_repeated_id_finds_an_order_that_only_a_store_has():
     assert len(bill(cluster).orders) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_holder_is_heard_though_its_node_returns_after_its_order_has_expired():
-    case = with_lanes(Random("lanes/537"), case_of(537, "revivals", False))
-    assert run_case(case).failures == []
+@ENDS
+@any_workers
+@pytest.mark.parametrize(("pairs", "outcome"), [(20, "fulfilled"), (3000, "failed")])
+def test_a_holder_is_heard_though_its_node_returns_after_its_order_has_expired(
+    requester, receiver, workers, pairs, outcome
+):
+    cluster = recorded_cluster(seed=1, retention_s=5, timing=Timing(workers=workers))
+    order = acknowledged(cluster, requester, receiver, key(pairs, 30_000))
+    give_up_s = cluster.now_s + 1
+    cluster.run_until(lambda: order.outcome or cluster.now_s > give_up_s)
+    back_s = cluster.now_s + 100
+    cluster.inject("kill", requester, for_s=100)
+    cluster.inject("kill", receiver, for_s=0.1)  # It can no longer rule a fulfilment out.
+    cluster.inject("unlink", f"{receiver}>{requester}", for_s=100, value=1)
+    cluster.run(90)
+    assert [row.outcome for row in bill(cluster).orders] == ["unconfirmed"]
+    assert not end_of(cluster, receiver).book.has(order.name)
+    cluster.run(back_s + 3 - cluster.now_s)
+    assert order.outcome.state == outcome
+    assert [row.outcome for row in bill(cluster).orders] == [outcome]
+    audited(cluster)

@@ -322,6 +322,27 @@ def test_a_billed_ticket_that_two_old_disks_lack_is_never_called_in_doubt(node):
     audited(cluster)
 
 
+@EITHER_END
+@pytest.mark.parametrize("was_billed", [False, True], ids=["a power cut", "two old disks"])
+def test_the_same_two_disks_give_the_same_notice_and_it_voids_no_pair(node, was_billed):
+    """In one run a listed ticket is billed. In the other, its receiver must hear of its pairs."""
+    cluster = with_a_book(node, stores=1)
+    cluster.run(5)
+    disks, order = copy_disks(cluster), place(cluster, node)
+    if was_billed:
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(6)
+    lose_the_holder(cluster, node)
+    crash(cluster)
+    restart(cluster, disks)
+    cluster.run(70)
+    assert [order.name in notice.orders for notice in notices(cluster)] == [True]
+    assert not recorded(cluster, records.Void, PEER[node], order)
+    billed = [row.order for row in bill(cluster).orders if row.billed]
+    assert billed.count(order.name) == was_billed
+    audited(cluster)
+
+
 def test_a_verdict_that_an_old_disk_hears_alone_outlasts_the_expiry_of_earlier_orders():
     cluster = with_a_book("a", retention_s=5)
     cluster.run(100)

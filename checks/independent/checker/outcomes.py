@@ -4,14 +4,13 @@ from collections import Counter, defaultdict
 
 from . import odds
 from .findings import Findings
-from .history import FROZEN, MS, RESTARTS, SECOND, Client, History, Order
+from .history import FROZEN, MS, SECOND, History, Order
 from .tickets import may_be_in_doubt
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
 HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload", "recalibrate")
 """These faults end no process."""
 STANDS_STILL = 600 * MS  # by when a node that is being paused surely does
-GIVES_UP_WITHIN = 100 * MS  # a timer and a turn of the event loop, on a busy machine
 
 REASONS = {
     *("fidelity_unreachable", "too_few_qubits", "hopeless", "overloaded", "over_share"),
@@ -25,7 +24,9 @@ LATE_BY_OWN_WORK = 0.02  # the share that may be, as the recorder works in its c
 
 
 def check(history: History, findings: Findings) -> None:
-    _in_time(history, findings)
+    placed = (order for order in history.orders if order.answer != "refused")
+    told = [(o, e) for o in placed for e in o.requester["outcome"] if e["client"] is o.client]
+    in_time("first holders", told, history, findings)
     for order in history.orders:
         _one_outcome(order, findings)
         _consistent(order, history, findings)
@@ -67,25 +68,20 @@ def _one_outcome(order: Order, findings: Findings) -> None:
             findings.expect("3.3 a reason is given", entry["reason"] in REASONS, order.id)
 
 
-def _in_time(history: History, findings: Findings) -> None:
+def in_time(whose: str, told: list[tuple[Order, dict]], history: History, findings: Findings):
     """A process that had a CPU, and was late by its own work, is excused only now and then."""
     check, at_deadline, busy = "3.2 by the deadline", 0, []
-    for order in (order for order in history.orders if order.answer != "refused"):
-        for entry in order.requester["outcome"]:
-            client, timer = entry["client"], order.deadline - order.margin
-            is_own = client is order.client
-            if client.clock != order.client.clock or (order.is_passed_on and not is_own):
-                continue
-            late = entry["t"] - order.deadline
-            at_deadline += entry["t"] >= timer
-            evidence = order.id, f"{entry['state']} {late / MS:.2f} ms late"
-            excused = late > 0 and _could_not_run(order, entry, history)
-            if late > 0 and not excused and client.stalled_for(timer, entry["t"]) >= late:
-                busy.append(evidence)
-                excused = True
-            findings.expect(check, late <= 0, evidence, excused)
+    for order, entry in told:
+        late, timer = entry["t"] - order.deadline, order.deadline - order.margin
+        at_deadline += entry["t"] >= timer
+        evidence = order.id, f"{entry['state']} {late / MS:.2f} ms late"
+        excused = late > 0 and _could_not_run(order, entry, history)
+        if late > 0 and not excused and entry["client"].stalled_for(timer, entry["t"]) >= late:
+            busy.append(evidence)
+            excused = True
+        findings.expect(check, late <= 0, evidence, excused)
     summary = f"{len(busy)} of {at_deadline} outcomes at a deadline were late by the process's work"
-    findings.figures[check] = summary
+    findings.figures[f"{check}, for {whose}"] = summary
     holds = odds.is_few_enough(len(busy), LATE_BY_OWN_WORK, at_deadline)
     findings.expect(check, holds, (summary, busy[:5]))
 
@@ -98,29 +94,10 @@ def _could_not_run(order: Order, outcome: dict, history: History) -> bool:
         return True
     who = f"{client.node}/{client.app}"
     pauses = (f for f in history.faults if (f["action"], f["target"]) == ("pause", who))
-    if not history.faults_known or any(f["t"] < told and timer < f["end"] for f in pauses):
-        return client.stalled_for(timer, told) >= told - order.deadline
-    if client is not order.client and client.started > order.deadline - SECOND:
-        return True
-    # Nor can a successor that its dead node has kept from asking until then.
-    asked = (entry["t"] for entry in order.requester["resumed"] if entry["client"] is client)
-    return min(asked, default=0) > order.deadline or _could_not_take_over(order, client, history)
-
-
-def _could_not_take_over(order: Order, client: Client, history: History) -> bool:
-    """A take-over needs both ends. Without the peer, `resume` gives up at the deadline."""
-    taken, given_up = (
-        [entry["t"] for entry in order.requester[kind] if entry["client"] is client]
-        for kind in ("took_over", "detached")
+    may_be_paused = not history.faults_known or any(
+        f["t"] < told and timer < f["end"] for f in pauses
     )
-    peer = order.submit["peer"]
-    faults = history.faults_during(order.link, client.clock, order.deadline, order.deadline)
-    return (
-        client is not order.client
-        and min(taken, default=0) > order.deadline
-        and any(at <= order.deadline + GIVES_UP_WITHIN for at in given_up)
-        and any(fault["action"] in RESTARTS and fault["target"] == peer for fault in faults)
-    )
+    return may_be_paused and client.stalled_for(timer, told) >= told - order.deadline
 
 
 def _unanswered_in_good_time(history: History, findings: Findings) -> None:

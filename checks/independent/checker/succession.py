@@ -3,13 +3,16 @@
 from collections import Counter
 
 from .findings import Findings
-from .history import FOREVER, MS, SECOND, Client, History, Order
+from .history import FOREVER, MS, RESTARTS, SECOND, Client, History, Order
+from .outcomes import in_time
 
 LONGEST_CALL = 14 * SECOND
 TRIP = SECOND // 10
+GIVES_UP_WITHIN = 100 * MS  # a timer and a turn of the event loop, on a busy machine
 
 
 def check(history: History, findings: Findings) -> None:
+    _resumed_in_time(history, findings)
     for order in history.orders:
         if order.is_passed_on:
             _successors_get_an_outcome(order, history, findings)
@@ -31,8 +34,45 @@ def _outcome_of(order: Order, client: Client) -> dict | None:
     return next((e for e in order.requester["outcome"] if e["client"] is client), None)
 
 
+def _first(kind: str, order: Order, client: Client, default: int = FOREVER) -> int:
+    return min((e["t"] for e in order.requester[kind] if e["client"] is client), default=default)
+
+
 def _has_let_go(order: Order, client: Client) -> bool:
-    return any(entry["client"] is client for entry in order.requester["detached"])
+    return _first("detached", order, client) < FOREVER
+
+
+def _resumed_in_time(history: History, findings: Findings) -> None:
+    """A successor with a cursor has the first holder's deadline, unless it came too late."""
+    bound = []
+    for order in (o for o in history.orders if o.answer != "refused" and not o.is_passed_on):
+        for entry in order.requester["outcome"]:
+            client = entry["client"]
+            if client is order.client or client.clock != order.client.clock:
+                continue
+            if entry["t"] <= order.deadline or not _came_too_late(order, client, history):
+                bound.append((order, entry))
+                continue
+            # Its outcome is then due once it has the order, and the link has had a calm second.
+            due = max(_first("took_over", order, client), order.deadline) + SECOND
+            excused = not history.is_calm(order, due - SECOND, due)
+            excused = excused or client.stalled_for(due - SECOND, entry["t"]) >= entry["t"] - due
+            evidence = order.id, client.name, "after a late take-over"
+            findings.expect("3.2 by the deadline", entry["t"] <= due, evidence, excused)
+    in_time("successors", bound, history, findings)
+
+
+def _came_too_late(order: Order, client: Client, history: History) -> bool:
+    """It had just started, or had yet to ask, or its `resume` gave up for want of the peer."""
+    deadline, peer = order.deadline, order.submit["peer"]
+    if client.started > deadline - SECOND or _first("resumed", order, client, 0) > deadline:
+        return True
+    faults = history.faults_during(order.link, client.clock, deadline, deadline)
+    return (
+        _first("took_over", order, client, 0) > deadline
+        and _first("detached", order, client) <= deadline + GIVES_UP_WITHIN
+        and any(fault["action"] in RESTARTS and fault["target"] == peer for fault in faults)
+    )
 
 
 def _successors_get_an_outcome(order: Order, history: History, findings: Findings) -> None:

@@ -130,8 +130,7 @@ class Removal:
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
         for order in orders:  # This round is counted afterwards, as the first may be brief.
             is_overdue = self._peer_gone_ns >= PEER_RETURN_NS and now >= deadlines.passed_at(order)
-            is_given_up = is_overdue or self._peer_gone_ns >= retention_ns
-            if is_given_up and order.side == RECEIVER and not order.record.verdict:
+            if is_overdue and order.side == RECEIVER and not order.record.verdict:
                 self._speak_for_holder(order, now)
         self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
         self._decided_at = {

@@ -40,3 +40,9 @@ def parse_ticket(order: str) -> TicketId | None:
     """Takes an order's ID or its name. Each ticket has only one spelling."""
     form = _FORM.fullmatch(order, order.rfind("/") + 1)
     return TicketId(form[1], form[2], int(form[3]), int(form[4])) if form else None
+
+
+def split_ticket(name: str) -> tuple[str, int]:
+    """A ticket's lane, as a book names it, and its number. Any other order has the number 0."""
+    lane, _, digits = name.rpartition(".")
+    return lane, int(digits) if _FORM.fullmatch(name, name.rfind("/") + 1) else 0

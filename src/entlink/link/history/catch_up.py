@@ -21,13 +21,22 @@ from msgspec.structs import replace
 
 from entlink.link.history import deferral, rules
 from entlink.link.history.book import Book, submitted
-from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, forgetting
+from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold, forgetting
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
+from entlink.link.stages import Trust, distrusted
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Recalled, Summary
-from entlink.wire.records import Forgotten, Marks, OrderArchived, OrderOpened, Record, Uncopied
+from entlink.wire.records import (
+    REQUESTER,
+    Forgotten,
+    Marks,
+    OrderArchived,
+    OrderOpened,
+    Record,
+    Uncopied,
+)
 
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384
@@ -313,6 +322,8 @@ class CatchUp:
                 self._save(entry)
         elif order:
             self._note_missed()
+            if order.side == REQUESTER and order.record.notes.removed:  # Its holder is unheard.
+                self._save(Untold(distrusted(order.record, Trust.RESTARTED)))
             self._save(forgotten)
 
     def _keep(self, entries: Iterable[OrderOpened | SavedOutcomes]) -> None:

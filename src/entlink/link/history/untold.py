@@ -11,6 +11,7 @@ from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from entlink.link.history.entries import Untold
+from entlink.link.stages import DECIDED, stage_of
 from entlink.model.limits import MAX_OPEN_PER_LINK, MAX_UNSAVED_PAIRS
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import RECEIVER, REQUESTER, Commit, Record
@@ -59,11 +60,11 @@ class UntoldOrders:
         return [entry for entries in self.by_client.values() for entry in entries.values()]
 
     def add(self, record: Record) -> None:
-        """A holder knows its outcome, so it is owed only what one of the ends has lost."""
+        """A holder knows its outcome, so it is owed only a hearing, and what an end has lost."""
         name = record.ticket.name
         if is_receiver := origin_of(name) != self._node:
             client = record.ticket.receiver, record.seat(RECEIVER).client
-        elif _has_losses(record):
+        elif has_losses(record) or stage_of(record) is not DECIDED:
             client = app_of(flow_of(name)), record.seat(REQUESTER).client
         else:
             return
@@ -145,7 +146,7 @@ class UntoldOrders:
         self.drop(client, list(islice(self.by_client[client], max(count, 0))))
 
 
-def _has_losses(record: Record) -> bool:
+def has_losses(record: Record) -> bool:
     own, far = record.cursors[REQUESTER], record.cursors[1 - REQUESTER]
     return bool(far.lost) or min(own.through, far.through) < record.committed
 

@@ -15,7 +15,7 @@ from entlink.model.tickets import (
     MAX_NUMBER,
     TICKET_PAIRS,
     may_use_ticket,
-    parse_ticket,
+    split_ticket,
 )
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
@@ -56,12 +56,12 @@ class Issuer:
         self._by_flow: Counter[str] = Counter()
 
     def covers(self, ticket: Ticket) -> bool:
-        return self._book_for(ticket, *self._split(ticket.name)) is not None
+        return self._book_for(ticket, *split_ticket(ticket.name)) is not None
 
     def use(self, request: Request, count: int, now: int) -> tuple[int, int, bytes] | None:
         """As `Tickets.use`. A lane's next book is opened while half of the last is left."""
         ticket = request.ticket
-        lane, number = self._split(ticket.name)
+        lane, number = split_ticket(ticket.name)
         if not (number and may_use_ticket(ticket.terms)):
             return None
         books = self._by_lane.get(lane)
@@ -95,12 +95,6 @@ class Issuer:
         if books and next(iter(books)).opened_at <= opened_by:
             last = max(each.book.number for each in books if each.opened_at <= opened_by)
             self.close(BooksClosed("", last))
-
-    def _split(self, name: str) -> tuple[str, int]:
-        """A ticket's lane and number. Any other order has the number 0."""
-        lane, _, digits = name.rpartition(".")
-        is_known = lane in self._by_lane and digits.isdigit() and digits[0] != "0"
-        return lane, int(digits) if is_known or parse_ticket(name) else 0
 
     def _book_for(self, ticket: Ticket, lane: str, number: int) -> _Issued | None:
         """A group's legs get no tickets, whichever client places them."""

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from entlink.link.history.entries import Entry, EpochClosed
-from entlink.model.tickets import parse_ticket
+from entlink.model.tickets import split_ticket
 from entlink.wire.records import BooksClosed, Doubt, Doubts, TicketBook
 
 
@@ -23,9 +23,8 @@ class Shelf:
 
     def doubt_over(self, name: str) -> Doubt | None:
         """The doubt that lists this ticket, even if it has since been cleared or restored."""
-        if (of_lane := self.doubts.get(name.rpartition(".")[0])) and (id := parse_ticket(name)):
-            return next((doubt for doubt in of_lane.values() if id.number in doubt.tickets), None)
-        return None
+        lane, number = split_ticket(name)
+        return next((d for d in self.doubts.get(lane, {}).values() if number in d.tickets), None)
 
     def close_through(self, epoch: int) -> None:
         self.closed_through = max(self.closed_through, epoch)

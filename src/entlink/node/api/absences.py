@@ -44,6 +44,7 @@ def answer(
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
         if isinstance(request, Verdict) and connection.may_place(name):
+            link.last_words.hear_holder(connection, request, now)
             link.verdicts.keep_stray(connection, request)
         if knowledge.lacks_word(link.end, name, arrived, held_order(request)):
             links.parking.await_word(link.end, connection, request, arrived, now)

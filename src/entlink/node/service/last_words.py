@@ -3,13 +3,17 @@
 Time alone does not end that: a client that is known to live is waited for until it has run.
 """
 
+from msgspec import msgpack
+
 from entlink.link import stages
 from entlink.link.end import End
-from entlink.link.history.untold import Client, UntoldOrders, names_all_from
+from entlink.link.history.entries import Spooled, Untold
+from entlink.link.history.untold import Client, UntoldOrders, has_losses, names_all_from
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
+from entlink.node.service import statements
 from entlink.node.service.handover import lost_pairs
 from entlink.node.service.losses import void_through
 from entlink.node.service.pulses import Check, Pulses
@@ -52,14 +56,11 @@ class OwedReports:
 
     def recall(self, connection: ClientConnection, request: client.Resume) -> bool:
         """Answer for an order that the archive has dropped. Returns whether there is one."""
-        end, which = self._end, (connection.app, request.order, request.opened)
-        tables, who = (end.book.untold, end.book.untold_copies), (connection.app, connection.client)
-        if request.submitted is None:
-            found = (untold.find(*which) for untold in tables)
-        else:
-            found = (untold.find_placed(who, request.order, request.submitted) for untold in tables)
-        record = next(filter(None, found), None)
-        if record is None or (order := end.book.order_of(record)).app != connection.app:
+        if (order := self._find((connection.app, connection.client), request)) is None:
+            return False
+        end, record = self._end, order.record
+        is_over = record.ended and (record.verdict or record.failure)
+        if not (is_over and (order.side == RECEIVER or has_losses(record))):
             return False
         start = max(request.through, request.send_from, order.cursor.through)
         is_named = names_all_from(record, start)
@@ -68,6 +69,24 @@ class OwedReports:
             for pairs in lost_pairs(end, order, connection.client, start, record.committed):
                 connection.send(pairs)
         return True
+
+    def hear_holder(self, connection: ClientConnection, said: client.Verdict, now: int) -> None:
+        """However late a verdict comes, it replaces `unconfirmed` in the record stores."""
+        order = self._find((connection.app, holder := said.client or connection.client), said)
+        if order and order.holder == holder and stages.stage_of(order.record) is not stages.DECIDED:
+            order.record.verdict = statements.verdict(self._end, order, said, now)
+            for entry in Untold(order.record), Spooled(msgpack.encode(order.record)):
+                self._end.replica.save(entry, urgent=True)
+
+    def _find(self, who: Client, request: client.Resume | client.Verdict) -> LinkOrder | None:
+        book, name = self._end.book, request.order
+        tables = book.untold, book.untold_copies
+        if request.submitted is None:
+            found = (untold.find(who[0], name, request.opened) for untold in tables)
+        else:
+            found = (untold.find_placed(who, name, request.submitted) for untold in tables)
+        order = next(map(book.order_of, filter(None, found)), None)
+        return order if order and order.app == who[0] else None
 
     def outcome(
         self, connection: ClientConnection, order: LinkOrder, claim: int, *, has_gap: bool = True

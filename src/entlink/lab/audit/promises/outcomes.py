@@ -2,7 +2,6 @@
 
 from itertools import pairwise
 
-from entlink.lab.audit.evidence.clocks import FOREVER
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.stories import Story, Told
@@ -149,18 +148,12 @@ def _was_told_before(story: Story, told: Told, disruptions: Disruptions) -> bool
 
 
 def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
-    """A client need not wait once its order is unknown, or if it came too late to take it over.
-
-    Nor need a node that has been without the requester's for the retention time.
-    """
+    """A client need not wait once its order is unknown, or if it came too late to take it over."""
     is_resumed = story.requester.resumed_at is not None
     is_own = any(a.answer is told and a.node == story.requester.node for a in story.lookups)
     margin_ns = WIDEST_MARGIN_NS if is_resumed and is_own else 0
     is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < -margin_ns
     if not is_early or told.reason in ("history_lost", "forgotten"):
-        return False
-    kept_ns = round((disruptions.settings.retention_s or FOREVER) * SECOND)
-    if disruptions.requesters_node_left(story, told.at, kept_ns):
         return False
     has_heir = is_resumed and disruptions.disks_may_be_old(story)
     return not (has_heir and _was_sealed_or_stopped(story, told.at, disruptions))
