@@ -39,11 +39,11 @@ def test_a_key_order_is_fulfilled_while_its_host_is_still_away(action, node):
     assert order.outcome.fulfilled
     assert actions_once_over(cluster) - {"move_station"} == {"move"}
     excused_until = max(fault.until for fault in faults_of_parts(cluster))
-    assert excused_until - cluster.start_ns < 6e9
+    assert excused_until - cluster.start_ns < 2.2e9
 
 
 def test_a_short_outage_moves_nothing():
-    cluster, _ = struck(["ab"], Fault(1, "pause_host", "a", 1.5))
+    cluster, _ = struck(["ab"], Fault(1, "pause_host", "a", 0.7))
     assert actions_once_over(cluster) == {"pause", "pause_station"}
 
 

@@ -80,7 +80,7 @@ class Cluster:
         self.loop = loop = VirtualLoop()
         if trace:
             loop.trace = lambda who, what: trace(loop.now, who, what)
-        self._seed, self._timing = seed, timing
+        self._seed, self.timing = seed, timing
         km = {link.name: link.km for link in links}
         self.network = VirtualNetwork(loop, timing, self._rng("network"), km)
         self.nodes: dict[str, NodeProcess] = {}
@@ -232,7 +232,7 @@ class Cluster:
     def _gauge(self) -> Iterator[HistoryRecord]:
         """What the disks and CPUs were like. A process that is not confined needs no CPU."""
         now, rng = self.loop.now, self._rng("gauge")
-        yield from (records.Timed(now, self._timing.sync.draw(rng)) for _ in range(TIMED_SYNCS))
+        yield from (records.Timed(now, self.timing.sync.draw(rng)) for _ in range(TIMED_SYNCS))
         yield records.CpuLoad(0, now, 0.0)
         for cpus in dict.fromkeys(node.cpus for node in self.nodes.values() if node.cpus):
             yield from cpus.loads(tuple(n for n, node in self.nodes.items() if node.cpus is cpus))
@@ -269,7 +269,7 @@ class Cluster:
             processor=processor,
         )
         vault = issue_secrets(plan, self._rng("secrets").randbytes)
-        network, common = self.network, (self.loop, self._timing)
+        network, common = self.network, (self.loop, self.timing)
         for part, endpoint in plan.stations.items():
             (config,) = station_configs(plan, part, vault.keyrings[part])
             rng = self._rng(config.link)
@@ -284,10 +284,10 @@ class Cluster:
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
             recorders = {each.name: each.config for each in self.recorders}
-            own = replace(own, clock=self._timing.shared_clock, recorders=recorders)
-            is_local = self._timing.local_devices
+            own = replace(own, clock=self.timing.shared_clock, recorders=recorders)
+            is_local = self.timing.local_devices
             own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
-            kind = HubProcess if self._timing.workers > 1 else NodeProcess
+            kind = HubProcess if self.timing.workers > 1 else NodeProcess
             node = kind(own, network, checkpoint_bytes, *common, self._rng(name))
             self.nodes[name] = node
             network.bind(as_written(entry), node)

@@ -1,13 +1,15 @@
 """Strikes whole hosts of a virtual cluster, and plays their wardens.
 
-The shipped rules choose every take-over and every return. Only etcd and the probes are left out: a
-lease lapses a little over 2 s into an outage, and each host hears of a version in its own time.
+The shipped rules choose every take-over and every return. Only etcd and the probes are left out. The
+hosts find a lost one silent together, its lease lapses a little over 2 s into the outage, and each
+host hears of a version in its own time.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -27,15 +29,27 @@ from entlink.runtime.config.network import Network, Revision, Takeover
 from entlink.runtime.faults import Fault
 from entlink.runtime.setup import TakeoverPlan, plan_network
 from entlink.runtime.takeover import rules
+from entlink.runtime.takeover.probes import LOST_AFTER_S, ROUND_S
 from entlink.wire.client_messages import LinkReport
 
 _POLL_NS = 250 * MS
 _LAPSE_NS = 1800 * MS, 2500 * MS
-_START_NS = 100 * MS, 800 * MS
-_KNOCK_NS = 500 * MS
+_BOOT_NS = 800 * MS
 _OPERATOR_NS = 5 * SECOND
 """This long after the last host is back, an operator vouches for the links that still wait."""
 _SETTINGS = Takeover(("http://localhost",))
+
+
+class _Pace(NamedTuple):
+    """How long the steps after a new version may take."""
+
+    start_ns: tuple[int, int]
+    tell_ns: int
+    knock_ns: int
+
+
+_PROMPT = _Pace((20 * MS, 100 * MS), 150 * MS, 250 * MS)
+_LATE = _Pace((100 * MS, _BOOT_NS), _POLL_NS, 500 * MS)
 
 
 @dataclass
@@ -44,6 +58,7 @@ class _Outage:
     before: Network
     since: int
     lapses_at: int
+    silent_at: int
     struck: list[Movable]
     moved_at: dict[str, int] = field(default_factory=dict)
 
@@ -85,6 +100,7 @@ class VirtualHosts:
         self._first_cores: dict[str, object] = {}
         self._calm_since = 0
         self._is_polling = False
+        self._pace = _LATE if cluster.timing.late_wardens else _PROMPT
         parts = self.network.parts
         for part, name in self._names.items():
             self._settle(self._moves.current(name), parts[part].host)
@@ -103,12 +119,15 @@ class VirtualHosts:
             self._loop.call_in(_POLL_NS, self._strike, fault, host)
             return
         now, struck = self._loop.now, list(self._processes[host].values())
-        lapses_at = now + self._rng.randint(*_LAPSE_NS)
-        self._outages[host] = _Outage(fault, self.network, now, lapses_at, struck)
+        lapses_at = silent_at = now + self._rng.randint(*_LAPSE_NS)
+        if self._pace is _PROMPT:
+            silent_at = now + int((LOST_AFTER_S + ROUND_S * self._rng.random()) * SECOND)
+            self._loop.call_in(silent_at - now, self._decide)
+        self._outages[host] = _Outage(fault, self.network, now, lapses_at, silent_at, struck)
         for process in struck:
             self._struck_at.setdefault(process.name, now)
             _hit(process, fault.action)
-        boot_ns = 0 if fault.action in ("pause_host", "cut_host") else _START_NS[1]
+        boot_ns = 0 if fault.action in ("pause_host", "cut_host") else _BOOT_NS
         self._loop.call_in(round(fault.for_s * SECOND) + boot_ns, self._heal, host)
         if self._is_polling:
             self._cluster.faults.pending -= 1
@@ -154,13 +173,16 @@ class VirtualHosts:
 
     # The wardens
 
-    def _poll(self) -> None:
+    def _decide(self) -> None:
         notices = self._notices()
         free = (part for part, why in rules.obstacles(self.network, notices).items() if why is None)
         if taken := [part for part in free if part in self._names]:
             self._take_over(taken, notices)
         else:
             self._send_back(notices)
+
+    def _poll(self) -> None:
+        self._decide()
         if self._outages or self._loop.now < self._calm_since + _OPERATOR_NS + SECOND:
             self._loop.call_in(_POLL_NS, self._poll)
         else:
@@ -170,10 +192,11 @@ class VirtualHosts:
     def _notices(self) -> Notices:
         network, now = self.network, self._loop.now
         lapsed = {host for host, outage in self._outages.items() if now >= outage.lapses_at}
+        silent = sorted(host for host, outage in self._outages.items() if now >= outage.silent_at)
         revision = network.revision.without_ancestors()
         running = [host for host in network.hosts if host not in self._outages]
-        reports = {host: HostReport(revision, silent=sorted(lapsed)) for host in running}
-        for node in self._cluster.nodes if lapsed else ():
+        reports = {host: HostReport(revision, silent=silent) for host in running}
+        for node in self._cluster.nodes if silent else ():
             if report := reports.get(network.nodes[node].host):
                 peers = (end.peer for end in self._links_of(node) if end.has_whole_history)
                 report.whole[node] = [link_name(node, peer) for peer in peers]
@@ -216,7 +239,8 @@ class VirtualHosts:
         self.network, moves, rng, loop = network, self._moves, self._rng, self._loop
         revived = {node: arrival.revived for node, arrival in network.arrivals.items()}
         moves.placement = replace(moves.placement, revived=revived)
-        parts, start_ns = network.parts, rng.randint(*_START_NS)
+        parts, pace = network.parts, self._pace
+        start_ns = rng.randint(*pace.start_ns)
         successors = {part: moves.move(self._names[part], back=True) for part in moved}
         for part, process in successors.items():
             self._settle(process, parts[part].host)
@@ -224,10 +248,10 @@ class VirtualHosts:
             process.kill()
             loop.call_in(rng.randint(0, start_ns), self._start, process)
             for client in moves.clients(process.name):
-                loop.call_in(start_ns + rng.randrange(_KNOCK_NS), moves.redirect, client)
+                loop.call_in(start_ns + rng.randrange(pace.knock_ns), moves.redirect, client)
         for host in network.hosts:
-            loop.call_in(rng.randrange(_POLL_NS), self._tell, host)
-        return loop.now + start_ns + _KNOCK_NS
+            loop.call_in(rng.randrange(pace.tell_ns), self._tell, host)
+        return loop.now + start_ns + pace.knock_ns
 
     def _start(self, process: Movable) -> None:
         process.revive()

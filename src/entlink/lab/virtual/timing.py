@@ -46,6 +46,8 @@ class Timing(Struct, frozen=True):
     """Whether a node can tell if a client lives, as on one machine."""
     hosting: Hosting = Hosting()
     """It matters only to faults that strike a whole host."""
+    late_wardens: bool = False
+    """Whether a lost host's parts move only once its lease has lapsed, and are slow to start."""
     workers: int = 1
     """How many processes each node has."""
     names_clocks: bool = False
