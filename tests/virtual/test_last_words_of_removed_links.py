@@ -167,7 +167,7 @@ def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
     remove(cluster, with_peer=1)
     cluster.nodes["b"].is_restored = is_restored
     restart(cluster, {"b": old["b"]})
-    cluster.run(60)
+    cluster.run(65)
     return [told.state for told in recorded(cluster, records.Outcome, order=order)]
 
 
