@@ -1,8 +1,8 @@
 """Strikes whole hosts of a virtual cluster, and plays their wardens.
 
-The shipped rules choose every take-over and every return. Only etcd and the probes are left out. The
-hosts find a lost one silent together, its lease lapses a little over 2 s into the outage, and each
-host hears of a version in its own time.
+The shipped rules choose every take-over and every return. Only etcd and the probes are left out.
+The hosts find a lost one silent together, its lease lapses a little over 2 s into the outage, and
+each host hears of a version in its own time.
 """
 
 from collections.abc import Callable, Iterator, Sequence
