@@ -1,7 +1,9 @@
 """The simulator's record, packed into columns: under 75 bytes a pair."""
 
 from array import array
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeAlias
 
 from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
 from entlink.lab.audit.evidence.links import LinkPhysics
@@ -23,8 +25,11 @@ STORED, MEASURED = 1, 2
 """A pair that the truth lacks has 0."""
 BOTH_HALVES = 0b11
 SEQ_BITS = 48
-MAX_SEQ_GAP = 1 << 24
-"""A station numbers its heralds from 1, which lets their numbers index the columns."""
+MAX_DENSE_GAP = 128
+"""Columns are arrays while numbers count up from 1. Tickets' numbers jump, and take dicts."""
+Column: TypeAlias = "array[int] | defaultdict[int, int]"
+_COLUMNS = (*[("B", 0)] * 7, ("q", 0), ("q", FOREVER), ("i", 0), ("d", 1))
+"""The type of each, and its value for a pair that was never made."""
 
 
 def pair_id(prefix: str, seq: int) -> str:
@@ -41,38 +46,44 @@ class EpochPairs:
         """Of the clock that `born` and `discarded` are on; None if no truth names this epoch."""
         self.key_base = len(link.epochs) << SEQ_BITS
         """Added to a pair's number, it gives a key that is unique on the link."""
-        self.modes = bytearray()
-        self.bells = bytearray()
-        self.bases = bytearray(), bytearray()
-        self.bits = bytearray(), bytearray()
-        self.born = array("q")
-        """For a measured pair, when its batch began."""
-        self.discarded = array("q")
-        """When the service first ended a half."""
-        self.halves_ended = bytearray()
-        self.owners = array("i")
-        """The number of the order that reported the pair, or 0."""
-        self.settings = array("d")
-        """Only on a tunable link."""
+        self.size = 0
+        """Every lower number has a place in the columns."""
+        self.is_tunable = bool(link.physics.best_fidelity)
+        self._lay_out(lambda code, _blank, _old: array(code), [None] * len(_COLUMNS))
 
     def make_room(self, seq: int) -> None:
-        size = len(self.modes)
-        if not 0 <= seq < size + MAX_SEQ_GAP:
+        if seq < 0 or seq >> SEQ_BITS:
             raise RecordError(f"the truth of {self.prefix} jumps to pair number {seq}")
-        if seq < size:
+        if seq < self.size:
             return
-        extra = seq + 16 - size + size // 8
-        for column in (self.modes, self.bells, *self.bases, *self.bits, self.halves_ended):
-            column.extend(bytes(extra))
-        self.born.extend(array("q", [0]) * extra)
-        self.discarded.extend(array("q", [FOREVER]) * extra)
-        self.owners.extend(array("i", [0]) * extra)
-        if self.link.physics.best_fidelity:
-            self.settings.extend(array("d", [1]) * extra)
+        extra = seq + 16 - self.size + self.size // 8
+
+        def lengthened(code: str, blank: int, old: Any) -> Any:
+            return old + array(code, [blank]) * extra
+
+        def scattered(_code: str, blank: int, old: Any) -> Any:
+            return defaultdict(lambda: blank, enumerate(old))
+
+        is_dense = seq < 2 * self.size + MAX_DENSE_GAP
+        self._lay_out(lengthened if is_dense else scattered, self._columns)
+        self.size = self.size + extra if is_dense else 1 << SEQ_BITS
+
+    def _lay_out(self, make: Callable[[str, int, Any], Any], old: Sequence[Any]) -> None:
+        self._columns = [make(*kind, each) for kind, each in zip(_COLUMNS, old, strict=True)]
+        column: Callable[[], Column] = iter(self._columns).__next__
+        self.modes, self.bells, self.halves_ended = column(), column(), column()
+        self.bases, self.bits = (column(), column()), (column(), column())
+        self.born = column()
+        """For a measured pair, when its batch began."""
+        self.discarded = column()
+        """When the service first ended a half."""
+        self.owners = column()
+        """The number of the order that reported the pair, or 0."""
+        self.settings: array[float] | defaultdict[int, float] = self._columns[-1]
 
     def physics(self, seq: int) -> LinkPhysics:
         """As it was for this pair."""
-        return self.link.physics.at(self.settings[seq]) if self.settings else self.link.physics
+        return self.link.physics.at(self.settings[seq]) if self.is_tunable else self.link.physics
 
     def pair_id(self, seq: int) -> str:
         return pair_id(self.prefix, seq)
@@ -171,14 +182,14 @@ class Truth:
     def _add_stored(self, record: Born) -> LinkTruth:
         epoch = self._epochs.get(record.prefix) or self._heralding_epoch(record.prefix)
         link, seq = epoch.link, record.seq
-        if not 0 <= seq < len(epoch.modes):
+        if not 0 <= seq < epoch.size:
             epoch.make_room(seq)
         if epoch.modes[seq]:
             self._reused(epoch, seq)
         elif epoch.origin == self._origin:
             epoch.modes[seq], epoch.bells[seq], epoch.born[seq] = STORED, record.bell, record.t
             link.in_memory[self._origin + record.t] = epoch, seq
-            if epoch.settings:
+            if epoch.is_tunable:
                 epoch.settings[seq] = record.setting or 1
         if self._origin not in link.births:
             link.births[self._origin] = array("q")
@@ -210,8 +221,9 @@ class Truth:
         columns = batch.bells, batch.bases_a, batch.bits_a, batch.bases_b, batch.bits_b
         if not batch.seqs or any(len(column) != len(batch.seqs) for column in columns):
             raise RecordError(f"a measured batch of {batch.prefix} is empty or ragged")
-        epoch.make_room(min(batch.seqs))
-        epoch.make_room(max(batch.seqs))
+        for seq in batch.seqs if min(batch.seqs) < 0 or max(batch.seqs) >= epoch.size else ():
+            if not 0 <= seq < epoch.size:
+                epoch.make_room(seq)
         modes, bells, born = epoch.modes, epoch.bells, epoch.born
         (bases_a, bases_b), (bits_a, bits_b) = epoch.bases, epoch.bits
         for seq, bell, basis_a, bit_a, basis_b, bit_b in zip(batch.seqs, *columns, strict=True):
@@ -221,7 +233,7 @@ class Truth:
             modes[seq], bells[seq], born[seq] = MEASURED, bell, batch.t
             bases_a[seq], bits_a[seq] = basis_a, bit_a
             bases_b[seq], bits_b[seq] = basis_b, bit_b
-        for seq in batch.seqs if epoch.settings else ():
+        for seq in batch.seqs if epoch.is_tunable else ():
             epoch.settings[seq] = batch.setting or 1
         origin = self._origin
         epoch.link.batches.append((origin + batch.t, origin + batch.until, len(batch.seqs)))

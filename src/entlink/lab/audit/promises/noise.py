@@ -26,7 +26,7 @@ def check_noise(
         return
     clocks, at = disruptions.clocks, origin + batch.t
     for i, seq in enumerate(batch.seqs):
-        if seq >= len(epoch.modes) or not epoch.modes[seq]:
+        if seq >= epoch.size or not epoch.modes[seq]:
             continue
         born = epoch.origin + epoch.born[seq]
         if isinstance(batch, Stored):

@@ -65,7 +65,7 @@ class PairChecker:
                 return
         modes, owners = epoch.modes, epoch.owners
         for i, seq in enumerate(batch.seqs):
-            if seq >= len(modes) or not modes[seq]:
+            if seq >= epoch.size or not modes[seq]:
                 in_doubt = isinstance(batch, Lost) and batch.in_doubt
                 self._without_truth(story, end, epoch, seq, batch.bells[i], at, in_doubt)
                 continue
@@ -267,9 +267,9 @@ def _note(end: EndStory, batch: Batch, at: int, epoch: EpochPairs) -> None:
 def _note_poorest(end: EndStory, batch: Measured, epoch: EpochPairs) -> None:
     """Of the pairs whose setting is known, as all are on a fixed link."""
     seqs = batch.seqs[:1]
-    if settings := epoch.settings:
-        seqs = [seq for seq in batch.seqs if seq < len(settings) and epoch.modes[seq]]
-        seqs = seqs and [max(seqs, key=settings.__getitem__)]
+    if epoch.is_tunable:
+        seqs = [seq for seq in batch.seqs if seq < epoch.size and epoch.modes[seq]]
+        seqs = seqs and [max(seqs, key=epoch.settings.__getitem__)]
     for seq in seqs:
         if (fidelity := epoch.physics(seq).fidelity) < end.fidelity_at_most:
             end.fidelity_at_most, end.worst_pair = fidelity, epoch.key_base + seq
@@ -278,7 +278,7 @@ def _note_poorest(end: EndStory, batch: Measured, epoch: EpochPairs) -> None:
 def _matches_in_bulk(story: Story, end: EndStory, batch: Measured, epoch: EpochPairs) -> bool:
     """The usual case, at C speed: a faultless batch. Any other is then checked pair by pair."""
     seqs = batch.seqs
-    if len(seqs) < 2 or max(seqs) >= len(epoch.modes):
+    if len(seqs) < 2 or max(seqs) >= epoch.size:
         return False
     take, side = itemgetter(*seqs), epoch.link.nodes.index(end.node)
     if not (

@@ -142,7 +142,7 @@ class PeriodChecker:
                 assert end.link is not None
                 epoch = end.link.epochs[report.key >> SEQ_BITS]
                 seq, delivered = report.key - epoch.key_base, self._clocks.latest(report.at)
-                has_truth = seq < len(epoch.modes) and epoch.modes[seq]
+                has_truth = seq < epoch.size and epoch.modes[seq]
                 if epoch.origin is not None and has_truth and delivered < self._upset_at:
                     born = self._clocks.earliest(epoch.origin + epoch.born[seq])
                     yield _Set(report.first, born, delivered)

@@ -43,7 +43,7 @@ def _readings(story: Story, link: LinkTruth) -> Iterator[tuple[EndStory, EpochPa
             for key in sorted(end.handed()):
                 epoch = link.epochs[key >> SEQ_BITS]
                 seq, reading = key - epoch.key_base, end.readings.get(link.pair_id(key))
-                if reading and seq < len(epoch.modes) and epoch.modes[seq] == STORED:
+                if reading and seq < epoch.size and epoch.modes[seq] == STORED:
                     yield end, epoch, seq, reading
 
 
