@@ -13,6 +13,7 @@ from entlink.model.time import NEVER
 from entlink.policy import schedule, standing_admission
 from entlink.policy import standing as standing_policy
 from entlink.policy.admission import Admission
+from entlink.policy.calendar import Calendar
 from entlink.wire import client_messages as wire
 from tests.support.defects import tamper, withhold, wrap
 from tests.support.virtual import SENSING, key, link
@@ -99,7 +100,7 @@ def serve_turns_last(patch):
 
 def book_the_reserve(patch):
     patch.setattr(standing_admission, "beyond_the_hardware", lambda *_: None)
-    patch.setattr(standing_admission, "leaves_the_reserve", lambda *_: True)
+    patch.setattr(Calendar, "has_time", lambda *_, **__: True)
     for module in (schedule, standing_admission):
         patch.setattr(module, "most_for", lambda terms, room: 1.0)
 
