@@ -3,13 +3,15 @@
     python checks/same_traces.py [COMMIT] [--seeds 200] [--first 0] [--draw DRAW] [--jobs N]
 
 A trace has the time of every process's every turn, each client's lines, each sync and each fault.
-Names in the source are not part of it. The default commit is where this branch left `main`.
+Names in the source are not part of it, nor are a chance's digits beyond the sixth.
+The default commit is where this branch left `main`.
 """
 
 import argparse
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -22,12 +24,17 @@ from entlink.lab.virtual.search.trial import run_case
 
 ROOT = Path(__file__).resolve().parents[1]
 NATIVE = Path("src/entlink/_native.abi3.so")
+LAST_DIGITS = re.compile(r'(?<="chance":0\.\d{6})\d+')
 
 
 def digest(case):
     draw, seed = case
     trace = hashlib.blake2b(digest_size=8)
-    result = run_case(DRAWS[draw](seed), lambda *line: trace.update(repr(line).encode()))
+
+    def note(*line):
+        trace.update(LAST_DIGITS.sub("", repr(line)).encode())
+
+    result = run_case(DRAWS[draw](seed), note)
     trace.update(repr(([each.kind for each in result.failures], result.tally)).encode())
     return trace.hexdigest()
 

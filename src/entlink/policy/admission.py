@@ -38,7 +38,7 @@ from entlink.policy.room import (
 )
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
-from entlink.policy.shares import Flow, Shares, has_place
+from entlink.policy.shares import HOARDING, Flow, Shares, has_place
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
 
@@ -68,14 +68,13 @@ class Admission(Schedule):
         super().begin(clock, calibrated, link, now)
         self._claim, self._shapes = WarmingClaim(), Shapes(self)
         if self._shares_on != (clock, calibrated):
-            self._shares, self._shares_on = (
-                Shares(partial(needs_room, self), self.reserve),
-                (clock, calibrated),
-            )
+            self._shares = Shares(partial(needs_room, self), self.reserve)
+            self._shares_on = clock, calibrated
         for job in list(self._shares.seated):
             self._shares.unseat(job, now)
 
     def quote(self, job: Job, now: int) -> Quote:
+        self.queue.catch_up()
         if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
             return refusal
         if job.terms.periods:
@@ -83,13 +82,15 @@ class Admission(Schedule):
         if self.standing.is_stale:
             self.standing.review()
         self._shares.refresh(self._capacity, now)
-        if refusal := self._shapes.objection(job, worth_at(self._shares.load)):
+        if refusal := self._shapes.of(job, worth_at(self._shares.load)).refusal:
             return refusal
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
         flow.fade(now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
+        if self.queue.entries:
+            self.queue.catch_up()
         if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
             self.lobby.waits.pop(job, None)
             return refusal
@@ -103,10 +104,15 @@ class Admission(Schedule):
             if is_behind and now < wait.judge_at:
                 return None
             flow = lobby.waits.pop(job).flow
-        elif refusal := self._shapes.objection(job, worth_at(shares.load)):
+        elif refusal := (shape := self._shapes.of(job, worth := worth_at(shares.load))).refusal:
             return refusal
         else:
-            flow = self._note(job, now)
+            is_kept = shape.worth == worth and shape.rate == self.rate
+            flow = self._note(job, (is_kept and shape.plan) or self.plan(job, worth), now)
+            if shape.is_plain and self._is_free(job, flow, now) and worth == worth_at(shares.load):
+                judgement = self._judge_plan(job, flow.plan, flow, now, is_free=True)
+                if judgement.cause is None:
+                    return self._take(job, flow, judgement, now)
         wait = self._may_wait(job, flow, wait, now)
         if wait and lobby.has_like_before(job, flow, shares) and lobby.add(job, wait, shares, now):
             return None
@@ -120,10 +126,19 @@ class Admission(Schedule):
             is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS) and nearly_fits(self, job)
             shares.answered(job, is_crowded, not self.bookings.active, now)
         if judgement.cause is None:
-            self._take(job, flow, judgement, now)
-            self._claim.admitted(job.flow)
-            return Quote(judgement.chance)
+            return self._take(job, flow, judgement, now)
         return self._refuse(job, flow, judgement, now)
+
+    def _is_free(self, job: Job, flow: Flow, now: int) -> bool:
+        """Whether nothing but its chance can keep a plain job out, so no other rule need run."""
+        shares = self._shares
+        return (
+            shares.level == math.inf
+            and flow.holding <= HOARDING
+            and now >= self.held.late_until
+            and not (self.lobby.waits or self.bookings.lines or self.standing.bookings)
+            and not (shares.seated and self._has_no_place(job))
+        )
 
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         """An idle memory starts to fill, if that would let the job's retry in."""
@@ -151,6 +166,7 @@ class Admission(Schedule):
         """A job whose place is held goes back to it, and is not judged."""
         reservation = job.reservation
         assert reservation is not None
+        self.queue.catch_up()
         self.count_gap(now)
         plan = self.plan(job, reservation.worth)
         flow = self._shares.flow_of(job, plan, now)
@@ -224,7 +240,7 @@ class Admission(Schedule):
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
         if is_choosy and (entry := judgement.entry) and judgement.cause is not Cause.RESERVE:
             is_risky = entry.risk > _RISKY * (1 - job.terms.confidence)
-            return judgement._replace(cause=Cause.QUEUE) if is_risky else judgement
+            return replace(judgement, cause=Cause.QUEUE) if is_risky else judgement
         if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
             return judgement
         is_light = self._shares.is_light(flow)
@@ -248,9 +264,8 @@ class Admission(Schedule):
         held, lasts_ns = sum([n for _, n in holds]), max(terms.deadline_ns, terms.hold_ns)
         return self.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
 
-    def _note(self, job: Job, now: int) -> Flow:
+    def _note(self, job: Job, plan: Plan, now: int) -> Flow:
         """Charge the flow for the job's time at the head of the queue, and for its qubits' time."""
-        plan = self.plan(job, worth_at(self._shares.load))
         cost_ns = 0.0 if job.terms.periods or is_booking(job.terms) else plan.cost_ns
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
@@ -273,23 +288,26 @@ class Admission(Schedule):
         is_crowded = len(seated) + 1 > PLACES * (1 - self.reserve)
         return is_crowded and not has_place(PLACES, job.flow, seated, self.reserve)
 
-    def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
-        self._shares.seat(job, flow)
+    def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
+        shares = self._shares
+        shares.seat(job, flow)
         for booking, cost in judgement.costs:
             booking.pay(cost, job.deadline, now)
         if entry := judgement.entry:
-            until = entry.expires + entry.plan.kept_ns
-            shut_ns = shuts_out_ns(self, self._shares, entry, flow, now)
-            time_ns = entry.time[0] if job.starts is None else entry.work.time[0]
-            self._shares.took(flow, time_ns, shut_ns, until, now, pays_later=bool(job.group))
-            if job.limits and not job.group:
-                self.calendar.charge(job, entry.plan.cost_ns)
+            if flow.asked > shares.share and not shares.is_modest(flow):
+                shares.took(flow, entry, shuts_out_ns(self, shares, entry, flow, now), now)
+            if not job.group:  # A leg pays when it ends.
+                flow.had += flow.grain
+                if job.limits:
+                    self.calendar.charge(job, entry.plan.cost_ns)
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
             self.queue.change(judgement.changes)
             self._book(job, line, now)
             self._reserve(job, part=line.booked)
+        self._claim.admitted(job.flow)
+        return Quote(judgement.chance)
 
     def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         if judgement.cause is None:
@@ -373,18 +391,19 @@ class Admission(Schedule):
             setting *= 2
         return None
 
-    def _judge_plan(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
+    def _judge_plan(
+        self, job: Job, plan: Plan, flow: Flow, now: int, is_free: bool = False
+    ) -> Judgement:
         shares, confidence = self._shares, job.terms.confidence
-        room = shares.room(flow, plan.kept_ns if job.group else 0.0)
+        room = None if is_free else shares.room(flow, plan.kept_ns if job.group else 0.0)
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         entry, changes = self._place(job, plan, flow, keep, now)
         chance = (1 - entry.risk) * (1 - plan.miss)
         if chance < confidence:
             if entry.kept_ns:
-                chance = (1 - self.queue.forecast(job, plan, entry.rank, 0, now).risk) * (
-                    1 - plan.miss
-                )
+                late = self.queue.forecast(job, plan, entry.rank, 0, now).risk
+                chance = (1 - late) * (1 - plan.miss)
             cause = Cause.QUEUE if chance < confidence else Cause.RESERVE
             return Judgement(min(chance, MOST_CONFIDENT), cause, entry)
 
@@ -402,6 +421,8 @@ class Admission(Schedule):
         if flow.ended < _TRIED_AFTER:  # This refuses no order, as only orders can settle the doubt.
             chance *= 1 - plan.untried_miss
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
+        if is_free:
+            return Judgement(chance, None, entry, changes)
         if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = self.lobby.has_modest_before(flow, shares) if self.lobby.waits else False
@@ -436,9 +457,8 @@ class Admission(Schedule):
             rank = now + self._shares.shortest_ns
             if now + own_ns < rank < job.deadline and job.starts is None:
                 entry = queue.forecast(job, plan, rank, kept, now)
-                if (
-                    changes := passing(queue, entry, keep, self._shares.is_light(flow), now)
-                ) is not None:
+                changes = passing(queue, entry, keep, self._shares.is_light(flow), now)
+                if changes is not None:
                     return entry, changes
         entry = queue.forecast(job, plan, job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
@@ -466,7 +486,8 @@ class Admission(Schedule):
         quote, booking, changes, trial = self._judge_standing(job, now)
         if booking and trial:
             self.count_gap(now)
-            self._shares.seat(job, self._note(job, now))
+            plan = self.plan(job, worth_at(self._shares.load))
+            self._shares.seat(job, self._note(job, plan, now))
             job.share = quote.chance
             self._reserve(job)
             self.queue.change(changes)

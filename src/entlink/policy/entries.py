@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from entlink.model.orders import Cause
 from entlink.policy.bookings import BookingLine
@@ -18,8 +19,7 @@ _SAFE_SPREADS = 12
 """A job that is this many standard deviations early runs no risk worth working out."""
 
 
-@dataclass(slots=True, eq=False)
-class Entry:
+class Entry(Struct, eq=False):
     job: Job
     plan: Plan
     rank: int
@@ -73,7 +73,7 @@ class Change(NamedTuple):
     keep: float
 
 
-class Judgement(NamedTuple):
+class Judgement(Struct):
     """What admission makes of a job, and how the schedule changes if it takes the job on."""
 
     chance: float

@@ -5,10 +5,12 @@ Orders behind that flow's then allow for it to happen as often as it has lately.
 """
 
 import math
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.duration import NOTHING, Cumulants
 from entlink.policy.job import Job
@@ -23,8 +25,7 @@ _REMEMBERED_RELEASES = 256
 """A release can overtake the news of its herald."""
 
 
-@dataclass(slots=True)
-class QubitHolds:
+class QubitHolds(Struct):
     flow: str
     count: int
     free_at: int
@@ -32,15 +33,14 @@ class QubitHolds:
     is_rationed: bool = False
     sure_at: int = 0
     """By when an end would have reported an overstay of this hold, or 0 if none is awaited."""
+    group: str = ""
     left: tuple[int, int] = NEVER, NEVER
     """What each end has said that it still holds."""
     due_at: int = NEVER
     """When the hold should have ended, if it is overstaying."""
-    group: str = ""
 
 
-@dataclass(slots=True)
-class _Habit:
+class _Habit(Struct):
     at: int
     pairs: float = 0.0
     lost: Cumulants = NOTHING
@@ -55,7 +55,7 @@ class _Habit:
         self.pairs, self.lost = self.pairs * fading, (mean * fading, square * fading, cube * fading)
 
 
-class HeldQubits:
+class HeldQubits(metaclass=Slotted):
     def __init__(self, qubits: int) -> None:
         self.qubits = qubits
         """How many qubits the link has at each end."""
@@ -70,9 +70,7 @@ class HeldQubits:
         flow, free_at = job.flow, at + int(kept_ns)
         sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
         self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
-        held = QubitHolds(
-            flow, len(halves), free_at, kept_ns, is_rationed, sure_at, group=job.group
-        )
+        held = QubitHolds(flow, len(halves), free_at, kept_ns, is_rationed, sure_at, job.group)
         held.left = self._early.get(halves[0]) or held.left
         if max(held.left):
             self.by_half[halves[0]] = held
@@ -157,10 +155,8 @@ class HeldQubits:
     def _learn(self, held: QubitHolds, now: int) -> None:
         """Note an overstay. With half of the memory held, a set may be unable to gather at all."""
         if (late_ns := now - held.due_at) > _NEWS_NS:
-            lost_ns, habit = (
-                late_ns * min(2 * held.count / self.qubits, 1),
-                self._habit(held.flow, now),
-            )
+            lost_ns = late_ns * min(2 * held.count / self.qubits, 1)
+            habit = self._habit(held.flow, now)
             mean, square, cube = habit.lost
             habit.lost = mean + lost_ns, square + lost_ns**2, cube + lost_ns**3
             is_recent = now < habit.late_at + _MEMORY_NS

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from operator import attrgetter
 
 from entlink.model.slot import Warmth
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
 from entlink.policy import starts
 from entlink.policy.bookings import Bookings
@@ -26,7 +27,7 @@ BEFORE_THE_TURNS = -NEVER
 """The rank of a job that goes before the standing orders too."""
 
 
-class Queue:
+class Queue(metaclass=Slotted):
     def __init__(self, standing: Standing, bookings: Bookings, held: HeldQubits, now: int) -> None:
         """The queue is served in the gaps between the turns of the `standing` orders."""
         self.standing = standing
@@ -44,6 +45,7 @@ class Queue:
         self._filled_ns = 0.0  # the same, counting pairs of any kind
         self._passed: tuple[int, int, float, Holds] = 0, 0, 0.0, []
         self._stores_until = now  # the devices measure nothing until at least then
+        self._outdated: tuple[Entry, Holds] | None = None
 
     def holds(self, start: float, position: int = 0) -> Holds:
         """The qubits that are held when the job at `position` starts, as it does at `start`."""
@@ -121,9 +123,11 @@ class Queue:
         """
         if job.starts is not None:
             return starts.forecast(self, job, plan, rank, keep, now)
-        position, expires = self.position_of(rank), job.deadline - plan.closing_ns
-        expires -= plan.others_syncs_ns * bool(self.entries)
-        waits, variance, third = self.ahead(position, now)
+        position, expires, (waits, variance, third) = 0, job.deadline - plan.closing_ns, NOTHING
+        if self.entries:
+            position, expires = self.position_of(rank), expires - plan.others_syncs_ns
+        if position or now < self.held.late_until:
+            waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
         if is_held_back := position and self.must_wait(plan, position):
             waits = max(waits, self._held_back_until(plan, position) - now)
@@ -131,7 +135,8 @@ class Queue:
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
             holds = sorted(holds + self._slipping(plan, position))
-        chance, taken = self._unheard(plan, rank, waits, now)
+        may_pass = self.entries or now < self._passed[0]
+        chance, taken = self._unheard(plan, rank, waits, now) if may_pass else (0.0, [])
         if chance > 0.5:
             chance, holds = 0.0, sorted(holds + taken)
         taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
@@ -366,18 +371,28 @@ class Queue:
         entry.served_ns, entry.counted = 0.0, entry.job.remaining
         if entry.job.remaining and not entry.plan.is_set:
             position = self.entries.index(entry)
-            holds = self.holds(at + self.ahead(position, at)[0], position)
-            entry.work = entry.plan.work(entry.job.remaining, holds)
-            entry.time = entry.work.time
+            is_at_once = not position and at >= self.held.late_until
+            holds = self.holds(at if is_at_once else at + self.ahead(position, at)[0], position)
+            self._outdated = entry, holds
+            if len(self.entries) > 1 or self._bookings.lines or entry.plan.is_rationed:
+                self.catch_up()
         if self.entries[0] is entry:
-            self.since, self._warm_ns = at, spare / entry.plan.source.rate_beside(0)
+            self.since, self._warm_ns = at, spare and spare / entry.plan.source.rate_beside(0)
             self._filled_ns = self._warm_ns
+
+    def catch_up(self) -> None:
+        """What a lone job has left is worked out only before another job is judged or restored."""
+        if self._outdated:
+            (entry, holds), self._outdated = self._outdated, None
+            entry.work = entry.plan.work(entry.counted, holds)
+            entry.time = entry.work.time
 
     def remove(self, entry: Entry, now: int) -> None:
         """The halves of a job that has failed pass to the next, but are not counted on."""
         entries = self.entries
         was_first = entries[0] is entry
         entries.remove(self.by_job.pop(entry.job))
+        self._outdated = None
         if self.timed:
             self.timed.discard(entry)
             for each in () if self.timed else entries:

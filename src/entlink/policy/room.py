@@ -52,11 +52,9 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
         busy_ns = entry.time[0] + entry.plan.kept_ns
         examples = [flow for flow in examples if busy_ns > _SELDOM * flow.interval_ns(now)]
     with queue.supposing(entry, now):
-        if (
-            room.part and entry.job.terms.deadline_ns > shares.shortest_ns
-        ):  # The entry must afford all the orders that will go before it.
+        if room.part and (passed_ns := entry.job.terms.deadline_ns - shares.shortest_ns) > 0:
+            # The entry must afford all the orders that will go before it.
             mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
-            passed_ns = entry.job.terms.deadline_ns - shares.shortest_ns
             part = room.part * _PASSING_COSTS
             mean += min(mean, passed_ns) * part / max(1 - part, schedule.reserve, 0.01)
             if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
@@ -87,7 +85,7 @@ def leaves_gaps(schedule: Schedule, shares: Shares, new: Booking) -> bool:
 
 def shuts_out_ns(schedule: Schedule, shares: Shares, entry: Entry, flow: Flow, now: int) -> float:
     """For how long another flow's order could neither pass this one, nor wait for it."""
-    if entry.time[0] < 2 * shares.shortest_ns or shares.is_modest(flow):
+    if entry.time[0] < 2 * shares.shortest_ns:
         return 0.0
     room = shares.room(flow)
     with schedule.queue.supposing(entry, now):

@@ -13,7 +13,7 @@ from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.job import Job
 from entlink.policy.margins import EASY, FAIR, MOST_CONFIDENT
-from entlink.policy.plans import Plan
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.schedule import Schedule
 
 _REMEMBERED = 32
@@ -33,7 +33,12 @@ class _Shape:
     delays: Delays
     refusal: Quote | None
     """The answer, if the hardware cannot serve such an order at all."""
+    plan: Plan | None
+    """The plan at this `worth` and `rate`, unless it depends on the link's state too."""
+    is_plain: bool
+    """Whether such an order is too brief to meet the reserve, and has only one way to be served."""
     worth: int
+    rate: float
     was_warm: bool
     hand_over: range
     other: range
@@ -64,8 +69,8 @@ class Shapes:
         self._schedule = schedule
         self._known: dict[Terms | tuple[Terms, str, bool], _Shape] = {}
 
-    def objection(self, job: Job, worth: int) -> Quote | None:
-        """The refusal, if the job is beyond the hardware. This may give the job earlier delays.
+    def of(self, job: Job, worth: int) -> _Shape:
+        """This may give the job earlier delays.
 
         A short order's steps are its own flow's, and are timed apart if it has a ticket.
         """
@@ -75,11 +80,11 @@ class Shapes:
         applies = shape and (shape.was_warm == is_warm if shape.refusal else worth >= shape.worth)
         if shape and applies and shape.suits(job, self._schedule):
             job.delays = shape.delays
-            return shape.refusal
+            return shape
         if len(self._known) >= _REMEMBERED:
             self._known.clear()
         shape = self._known[key] = self._shape(job, worth, shape, is_warm)
-        return shape.refusal
+        return shape
 
     def _shape(self, job: Job, worth: int, earlier: _Shape | None, is_warm: bool) -> _Shape:
         """The plan that the job needs anyway nearly always shows that the hardware will do."""
@@ -116,7 +121,10 @@ class Shapes:
             )
         ]
         ample = _ample(plan, job) if plan and worth == EASY and not is_short else _NOT_AMPLE
-        return _Shape(delays, refusal, worth, is_warm, hand_over, other, overstay, *ample)
+        is_plain = terms.deadline_ns <= NEWCOMER_WAITS_NS and terms.start_ms is None
+        is_plain &= plan is not None and plan.kept_ns <= BRIEF_HOLD_NS and plan.setting <= 1
+        kept = None if plan and plan.may_hoard else plan, is_plain, worth, schedule.rate, is_warm
+        return _Shape(delays, refusal, *kept, hand_over, other, overstay, *ample)
 
 
 def _ample(plan: Plan, job: Job) -> tuple[range, int]:

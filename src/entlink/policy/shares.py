@@ -8,9 +8,10 @@ in proportion to their weights.
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
+
+from msgspec import Struct, field
 
 from entlink.model.orders import Cause, CounterOffer, Quote, Terms
 from entlink.model.slotted import Slotted
@@ -18,6 +19,7 @@ from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
 from entlink.policy.calendar import allowed
 from entlink.policy.denial import MEMORY_NS, Denial
+from entlink.policy.entries import Entry
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
 
@@ -29,8 +31,10 @@ _LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
 _SURVEY_NS, _SURVEY_NS_PER_FLOW = 100 * MS, 200 * US
 _OFFERS_EVERY_NS = 200 * MS
 _SIGMAS = 3
+_SPARE = 0.8
+"""Up to this load, a link is surveyed only when its flows change."""
 _QUICKER, _CLEARLY = 4, 0.85
-_HOARDING = 0.25
+HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
@@ -59,8 +63,7 @@ class Offers(NamedTuple):
     until: int
 
 
-@dataclass(slots=True, eq=False)
-class Flow:
+class Flow(Struct, eq=False):
     """`asked` and `had` are parts of the link's time, for each unit of weight."""
 
     job: Job
@@ -132,7 +135,8 @@ class Shares(metaclass=Slotted):
         self.blame = Blame(2 * MEMORY_NS)
         self._asked = self._lately = 0.0
         self._at = 0
-        self._survey_at = self._full_at = 0
+        self._survey_at = self._surveyed_at = self._full_at = 0
+        self._same_until = 0  # until when a survey would find nothing new
         self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] | None = None  # found once a survey, if room must be left
@@ -144,6 +148,7 @@ class Shares(metaclass=Slotted):
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
             flow = Flow(job, plan, now, expected_until=now + EXPECTED_NS)
+            self._same_until = 0
             if len(self.flows) < _MAX_FLOWS:
                 self.flows[job.flow] = flow
         return flow
@@ -159,6 +164,8 @@ class Shares(metaclass=Slotted):
             flow.plan = plan
             flow.fade(now)
         else:
+            if job.terms.deadline_ms != flow.job.terms.deadline_ms or job.weight != flow.job.weight:
+                self._same_until = 0
             pause_ns = job.submitted - flow.job.submitted
             flow.pause_ns = max(pause_ns, flow.pause_ns * 7 // 8)
             expected_ns = min(max(3 * flow.pause_ns, _LEAST_EXPECTED_NS), _MOST_EXPECTED_NS)
@@ -172,15 +179,19 @@ class Shares(metaclass=Slotted):
             flow.asked += min(flow.grain * job.stands_for, 1 / job.weight)
             flow.holding += plan.kept_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
+        if job.stands_for > 1 or not 0 < cost_ns < MEMORY_NS / 20:  # The load leaves that out.
+            self._same_until = 0
         if now >= self._survey_at:
-            self._survey(capacity, now)
+            self._surveyed_at = now
+            if now >= self._same_until or self.load > _SPARE:
+                self._survey(capacity, now)
             self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         return flow
 
     def charge(self, flow: Flow, cost_ns: float, held_ns: float, capacity: float, now: int) -> None:
         """A leg of the flow has ended. It took so much of the link's time, and has this hold."""
         flow.fade(now)
-        part = min(cost_ns / MEMORY_NS, 1) / flow.job.weight
+        part, self._same_until = min(cost_ns / MEMORY_NS, 1) / flow.job.weight, 0
         flow.asked, flow.had = flow.asked + part, flow.had + part
         flow.holding += held_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
@@ -202,25 +213,14 @@ class Shares(metaclass=Slotted):
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
-    def took(
-        self,
-        flow: Flow,
-        time_ns: float,
-        shut_ns: float,
-        until: float,
-        now: int,
-        pays_later: bool = False,
-    ) -> None:
-        """The flow's order has been admitted, and is sure to shut others out for `shut_ns`.
+    def took(self, flow: Flow, entry: Entry, shut_ns: float, now: int) -> None:
+        """A flow over its share has had an order admitted, which shuts others out for `shut_ns`.
 
         For that, or if it is to blame, it must then leave the link idle.
         """
-        if not pays_later:
-            flow.had += flow.grain
-        if self.is_modest(flow):
-            return
-        self._in_the_way = flow, until
+        self._in_the_way = flow, entry.expires + entry.plan.kept_ns
         if now < self._answered_at + 2 * MEMORY_NS:
+            time_ns = entry.time[0] if entry.job.starts is None else entry.work.time[0]
             slowing = self.blame.slowing(flow)
             flow.rests_until = now + int(max(time_ns * slowing, shut_ns / _MOST_SHUT))
 
@@ -305,7 +305,7 @@ class Shares(metaclass=Slotted):
         is_over = not self.is_modest(flow) and any(
             _has_less(o, flow, not self.is_modest(o)) for o in self._least
         )
-        if not (is_over or flow.holding + unpaid_ns / MEMORY_NS > _HOARDING):
+        if not (is_over or flow.holding + unpaid_ns / MEMORY_NS > HOARDING):
             return None
         had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
         examples = [
@@ -333,6 +333,8 @@ class Shares(metaclass=Slotted):
             self.light_part += part * (part <= self._reserve)
         self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
         capacity = min(capacity, asked / self.load) if self.load > 1 else capacity
+        has_spare = asked - self._asked < (1 - _SPARE) * capacity and asked <= capacity
+        self._same_until = min([flow.expected_until for flow in flows], default=0) * has_spare
         if asked > capacity:
             weight = total = sum([flow.job.weight for flow in flows])
             for flow in sorted(flows, key=lambda flow: flow.asked):
@@ -364,6 +366,8 @@ class Shares(metaclass=Slotted):
     def hardest_to_fit(self) -> list[Flow]:
         """Of the flows that have had less than the level, those whose orders need most room."""
         if self._examples is None:
+            for flow in self.flows.values():
+                flow.fade(self._surveyed_at)
             under = self._under_the_level()
             examples = self._neediest(under) + [flow for flow in under if flow is self._kept_out]
             self._examples = list(dict.fromkeys(examples))
