@@ -10,12 +10,12 @@ import pytest
 from benchmarks.order_cost import each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (31_500, 4_200, 22, 27.5, 2.1),
-    "one by one": (34_500, 5_200, 25, 31.5, 2.1),
-    "single": (30_100, 2_800, 20.5, 26, 2.1),
-    "own ID": (33_900, 4_200, 24.5, 28, 4.1),
-    "measured": (60_000, 9_500, 40, 38, 6.6),
-    "refused": (4_740, 100, 2, 2, 0),
+    "set": (30_400, 4_200, 22, 27.5, 2.1),
+    "one by one": (33_100, 5_200, 25, 31.5, 2.1),
+    "single": (29_150, 2_800, 20.5, 26, 2.1),
+    "own ID": (32_800, 4_200, 24.5, 28, 4.1),
+    "measured": (57_500, 9_500, 40, 38, 6.6),
+    "refused": (4_700, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
 

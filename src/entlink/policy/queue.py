@@ -430,7 +430,9 @@ class Queue(metaclass=Slotted):
             if hold.free_at > self.since:
                 freed_at, held = max(freed_at, hold.free_at), held + hold.count
         warm_ns = max(at - freed_at + self._warm_ns, 0) if freed_at <= at else 0.0
-        if held and 4 * (freed_at - self.since) < min(plan.alone.time[0], plan.usable_ns):
+        if not held or warm_ns > 4 * self.warmth.cutoff_ns:  # It has forgotten its start.
+            return warm_ns
+        if 4 * (freed_at - self.since) < min(plan.alone.time[0], plan.usable_ns):
             speed = plan.source.rate_beside(held + 1) / plan.source.rate_beside(0)
             warm_ns += max(min(at, freed_at) - self.since, 0) * speed
         return warm_ns

@@ -16,7 +16,8 @@ from entlink.policy.margins import EASY, FAIR, MOST_CONFIDENT
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.schedule import Schedule
 
-_REMEMBERED = 32
+_REMEMBERED, _FOR_EACH = 32, 4
+"""So many terms are kept, each with its last few delays, as those go back and forth."""
 _MOST_LEEWAY_NS = 2 * MS
 _AMPLE_LEEWAYS = 6
 _OF_AMPLE_DEADLINE, _MOST_AMPLE_NS = 8, 8 * MS
@@ -50,10 +51,12 @@ class _Shape:
 
     def suits(self, job: Job, schedule: Schedule) -> bool:
         new, old = job.delays, self.delays
-        hand_over_ns, other_ns = _hand_over_ns(new), _other_ns(new)
-        overstay_ns = new.overstay.slow_ns
+        if new == old:
+            return True
         if new.grace_ns != old.grace_ns or new.is_cpu_short != old.is_cpu_short:
             return False
+        hand_over_ns, other_ns = _hand_over_ns(new), _other_ns(new)
+        overstay_ns = new.overstay.slow_ns
         if (
             hand_over_ns in self.hand_over
             and other_ns in self.other
@@ -67,7 +70,7 @@ class _Shape:
 class Shapes:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
-        self._known: dict[Terms | tuple[Terms, str, bool], _Shape] = {}
+        self._known: dict[Terms | tuple[Terms, str, bool], tuple[_Shape, ...]] = {}
 
     def of(self, job: Job, worth: int) -> _Shape:
         """This may give the job earlier delays.
@@ -76,14 +79,16 @@ class Shapes:
         """
         terms, delays = job.terms, job.delays
         key = (terms, job.flow, not delays.sync.usual_ns) if delays.opening.usual_ns else terms
-        shape, is_warm = self._known.get(key), self._schedule.queue.warmth.cutoff_ns > 0
-        applies = shape and (shape.was_warm == is_warm if shape.refusal else worth >= shape.worth)
-        if shape and applies and shape.suits(job, self._schedule):
-            job.delays = shape.delays
-            return shape
+        shapes, is_warm = self._known.get(key, ()), self._schedule.queue.warmth.cutoff_ns > 0
+        for shape in shapes:
+            applies = shape.was_warm == is_warm if shape.refusal else worth >= shape.worth
+            if applies and shape.suits(job, self._schedule):
+                job.delays = shape.delays
+                return shape
         if len(self._known) >= _REMEMBERED:
             self._known.clear()
-        shape = self._known[key] = self._shape(job, worth, shape, is_warm)
+        shape = self._shape(job, worth, shapes[0] if shapes else None, is_warm)
+        self._known[key] = shape, *shapes[: _FOR_EACH - 1]
         return shape
 
     def _shape(self, job: Job, worth: int, earlier: _Shape | None, is_warm: bool) -> _Shape:
