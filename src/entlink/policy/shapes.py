@@ -16,8 +16,7 @@ from entlink.policy.margins import EASY, FAIR, MOST_CONFIDENT
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.schedule import Schedule
 
-_REMEMBERED, _FOR_EACH = 32, 4
-"""So many terms are kept, each with its last few delays, as those go back and forth."""
+_REMEMBERED = 32
 _MOST_LEEWAY_NS = 2 * MS
 _AMPLE_LEEWAYS = 6
 _OF_AMPLE_DEADLINE, _MOST_AMPLE_NS = 8, 8 * MS
@@ -70,7 +69,7 @@ class _Shape:
 class Shapes:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
-        self._known: dict[Terms | tuple[Terms, str, bool], tuple[_Shape, ...]] = {}
+        self._known: dict[Terms | tuple[Terms, str, bool], _Shape] = {}
 
     def of(self, job: Job, worth: int) -> _Shape:
         """This may give the job earlier delays.
@@ -79,16 +78,14 @@ class Shapes:
         """
         terms, delays = job.terms, job.delays
         key = (terms, job.flow, not delays.sync.usual_ns) if delays.opening.usual_ns else terms
-        shapes, is_warm = self._known.get(key, ()), self._schedule.queue.warmth.cutoff_ns > 0
-        for shape in shapes:
-            applies = shape.was_warm == is_warm if shape.refusal else worth >= shape.worth
-            if applies and shape.suits(job, self._schedule):
-                job.delays = shape.delays
-                return shape
+        shape, is_warm = self._known.get(key), self._schedule.queue.warmth.cutoff_ns > 0
+        applies = shape and (shape.was_warm == is_warm if shape.refusal else worth >= shape.worth)
+        if shape and applies and shape.suits(job, self._schedule):
+            job.delays = shape.delays
+            return shape
         if len(self._known) >= _REMEMBERED:
             self._known.clear()
-        shape = self._shape(job, worth, shapes[0] if shapes else None, is_warm)
-        self._known[key] = shape, *shapes[: _FOR_EACH - 1]
+        shape = self._known[key] = self._shape(job, worth, shape, is_warm)
         return shape
 
     def _shape(self, job: Job, worth: int, earlier: _Shape | None, is_warm: bool) -> _Shape:
