@@ -18,6 +18,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [A clock that is not slewed](clocks.md)
 - [Standing orders](standing-orders.md)
 - [Groups, and named starts](groups.md)
+- [Orders that wait, and groups that go on](waiting.md)
 - [How messages cross the network](channel.md)
 - [The client library](client.md)
 - [How a node makes records durable](storage.md)

@@ -402,13 +402,19 @@ def test_a_group_of_one_round_that_only_a_queue_keeps_out_is_not_called_hopeless
     assert {each.reason for each in results if isinstance(each, Refused)} == {"overloaded"}
 
 
-def test_a_group_whose_legs_fail_before_it_is_judged_has_failed_for_their_reason():
+@pytest.mark.parametrize("deadline_ms", [900, 5000])
+def test_a_group_whose_legs_fail_before_it_is_judged_goes_on_or_fails_for_their_reason(deadline_ms):
     cluster, peers = star(2, seed=1)
-    group = cluster.app("h").group(peers, replace(group_terms(4, 5000, 0.5), min_fidelity=0.3))
+    terms = replace(group_terms(4, deadline_ms, 0.5), min_fidelity=0.3)
+    group = cluster.app("h").group(peers, terms)
     cluster.run_until(lambda: group.gathering.legs)
     cluster.inject("pause_app", "h/app", for_s=0.6)
     cluster.run(1)
-    assert isinstance(group.result, GroupFailed) and group.result.reason == "handover_missed"
+    assert "handover_missed" in {leg.outcome.reason for leg in group.legs[:2]}
+    if deadline_ms > 1000:
+        assert isinstance(group.result, Group) and group.result.round == 1
+    else:
+        assert isinstance(group.result, GroupFailed) and group.result.reason == "handover_missed"
 
 
 def test_a_group_whose_node_is_down_is_unanswered_by_its_deadline():

@@ -33,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--periods", type=numbers.count, metavar="N", help="a standing order: a set in each period")
     add("--period-ms", type=numbers.positive, metavar="MS", help="the length of those periods")
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
+    add("--wait", action="store_true", help="if it is refused for now, go on until its deadline")
     add("--id", help="lets a repeated command carry on with the order (default: random)")
     add("--take-over", action="store_true", help="with --id: the earlier command is surely gone")
     add("--quote", action="store_true", help="only ask what the link would answer")
@@ -43,6 +44,8 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError("--bases applies only with --measure")
     if args.take_over and args.id is None:
         raise CommandError("--take-over applies only with --id")
+    if args.wait and args.quote:
+        raise CommandError("--wait does not apply to --quote")
     terms = _terms(args)
     with pairs.connected(args) as client:
         try:
@@ -78,7 +81,7 @@ def _placed(
 ) -> BlockingOrder[Any]:
     client.session.lanes.are_used = False
     try:
-        return client.create(peer, receiver, terms, bases=args.bases, id=args.id)
+        return client.create(peer, receiver, terms, bases=args.bases, id=args.id, wait=args.wait)
     except HeldElsewhere as known:
         if args.take_over and terms.is_resumable and not known.status.attended:
             return client.resume(known.status.order)

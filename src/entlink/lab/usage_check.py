@@ -135,7 +135,8 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
             case records.Killed():
                 lost_clients.add(f"{record.node}/{record.app}")
             case records.Submitted():
-                orders[record.order].placed = record
+                order = orders[record.order]  # A refused ID can be placed again.
+                order.placed, order.is_refused, order.is_refusal_recorded = record, False, False
             case records.Refused():
                 order = orders[record.order]
                 order.is_refused = True

@@ -183,6 +183,8 @@ class AskReceiver(Struct, frozen=True, array_like=True, tag=104):
     number: int
     app: str
     receiver: str
+    id: str = "?"
+    """That of an order to come, if it is known."""
 
 
 class OfReceiver(Struct, frozen=True, array_like=True, tag=105):

@@ -13,6 +13,7 @@ from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
+from entlink.client.patience import Patience
 from entlink.client.session import Session
 from entlink.client.unrecorded import Unrecorded
 from entlink.system.clock import now_ns
@@ -48,6 +49,7 @@ class BaseClient(ABC):
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._given_up = GivenUpQubits()
+        self._patience = Patience(now_ns, self._wake)
         self._waiters: dict[object, list[Callable[[], object]]] = {}
         """By subject, what wakes each call that waits for news of it."""
 

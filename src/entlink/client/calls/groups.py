@@ -10,12 +10,13 @@ from msgspec.structs import asdict, replace
 from entlink.client.blocks import RoundBlock
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.rounds import outcome_of, usual_limits
-from entlink.client.calls.waiting import after, news_of_any
+from entlink.client.calls.waiting import after, in_line, news_of_any
 from entlink.client.errors import EntlinkError, InvalidRequest, NoOrder
-from entlink.client.groups.gathering import Gathering
+from entlink.client.groups.gathering import Gathering, checked
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
 from entlink.client.leg import Leg
 from entlink.client.order import Outcome
+from entlink.client.patience import Waiter
 from entlink.client.reader import Steps
 from entlink.model.orders import Reason, Terms, group_of
 from entlink.model.time import NEVER
@@ -35,20 +36,32 @@ def create_group(
     hold_ms: float = 20,
     use_within_ms: float | None = None,
     confidence: float = 0.95,
+    wait: bool = False,
 ) -> Steps[Group]:
     """Get a set of `pairs` with each `(peer, receiver)`, all above `min_fidelity` at one instant.
 
     Raises `Refused` if the chance of that is below `confidence`, and otherwise may raise
     `GroupFailed` by the deadline. Either way no qubit stays held.
+    With `wait`, a refusal that could pass is raised only once the group's time is up.
     """
     terms = Terms(
         "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
     )
+    by_peer, terms = checked(receivers, terms)
+    attempt = partial(_gather, client, by_peer, wait)
+    if wait:
+        return in_line(client, Waiter(tuple(by_peer.items()), terms, now_ns()), attempt)
+    return attempt(terms, now_ns())
+
+
+def _gather(
+    client: BaseClient, by_peer: dict[str, str], waits: bool, terms: Terms, submitted: int
+) -> Steps[Group]:
     session = client.session
     id = session.lanes.made_up_id(f"g{next(_numbers)}")
     session.show_life()
     host = session, now_ns, client._answers, client._leftover_legs
-    gathering = Gathering(*host, id, receivers, terms)
+    gathering = Gathering(*host, id, by_peer, terms, submitted, waits=waits)
     client._unless_returned(gathering.discard)
     with closing(gathering.run()) as steps:
         while True:

@@ -1,7 +1,8 @@
 """The calls that place, resume and receive orders."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from math import isclose
 from operator import index
 from typing import Any
@@ -10,15 +11,17 @@ from msgspec.structs import replace
 
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import look_up
+from entlink.client.calls.questions import look_up, status_of
 from entlink.client.calls.waiting import (
     ASK_AGAIN_S,
     after,
     answer_to,
     ask,
+    in_line,
     patiently,
     pause,
 )
+from entlink.client.codec import check
 from entlink.client.errors import (
     HeldElsewhere,
     InvalidRequest,
@@ -30,11 +33,13 @@ from entlink.client.errors import (
     may_be_interrupt,
 )
 from entlink.client.live_order import LiveOrder
+from entlink.client.patience import Waiter
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, MAX_START_MS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
+from entlink.model.refusals import refusal
 from entlink.model.time import MS, NEVER, SECOND, in_words
 from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.system.lifeline import is_alive
@@ -44,6 +49,8 @@ HANG_UP_S = 0.5
 """A node gets this long to see that an order's earlier client has hung up."""
 RECORDING_S = 0.01
 """About how long both nodes take to record a verdict."""
+_STALE_NS = 10 * MS
+"""A node takes an older request for one that was held up, or that it may have seen before."""
 ACCEPT_GAP_NS, ACCEPT_BURST = 2 * SECOND // ACCEPTS_PER_S, ACCEPTS_PER_S // 4
 """Well within the limit past which the node hangs up."""
 
@@ -65,6 +72,7 @@ def create_keep(
     confidence: float = 0.95,
     id: str | None = None,
     unique_id: bool = False,
+    wait: bool = False,
 ) -> Steps[Reader[StoredBlock]]:
     """Order stored pairs with the application `receiver` at the neighbouring node `peer`.
 
@@ -74,7 +82,9 @@ def create_keep(
     """
     holding = together, hold_ms, confidence, use_within_ms
     terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding, fresh=fresh)
-    return create(client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns)
+    return create(
+        client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns, wait=wait
+    )
 
 
 def create_standing(
@@ -90,13 +100,16 @@ def create_standing(
     use_within_ms: float | None = None,
     hold_ms: float | None = None,
     start_ns: int | None = None,
+    deadline_ms: float | None = None,
     confidence: float = 0.95,
     id: str | None = None,
     unique_id: bool = False,
+    wait: bool = False,
 ) -> Steps[Reader[StoredBlock]]:
     """Order a set of stored pairs in each of `periods` periods, from `start_ns` or from soon.
 
     `confidence` is the least share of the periods that are to be served.
+    The default deadline is 3 s after the last period, so give a later one to `wait` for longer.
     """
     try:
         terms = Terms.standing(
@@ -104,10 +117,13 @@ def create_standing(
             use_within_ms=use_within_ms,
             hold_ms=hold_ms,
             confidence=confidence,
+            deadline_ms=deadline_ms,
         )
     except (TypeError, OverflowError):
         raise InvalidRequest("`period_ms`, `periods` and `use_within_ms` must be numbers") from None
-    return create(client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns)
+    return create(
+        client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns, wait=wait
+    )
 
 
 def create_measure(
@@ -124,15 +140,15 @@ def create_measure(
     id: str | None = None,
     unique_id: bool = False,
     auto_ack: bool = True,
+    wait: bool = False,
 ) -> Steps[Reader[MeasuredBlock]]:
     """Order pairs that are measured at once, at this end in a basis drawn from `bases`.
 
     With `auto_ack`, asking for the next block acknowledges the last: save it first.
     """
     terms = Terms("measure", pairs, min_fidelity, deadline_ms, confidence=confidence)
-    return create(
-        client, peer, receiver, terms, bases=bases, id=id, unique_id=unique_id, auto_ack=auto_ack
-    )
+    how: dict[str, Any] = {"id": id, "unique_id": unique_id, "auto_ack": auto_ack, "wait": wait}
+    return create(client, peer, receiver, terms, bases=bases, **how)
 
 
 def create(
@@ -147,26 +163,89 @@ def create(
     unique_id: bool = False,
     auto_ack: bool = True,
     start_ns: int | None = None,
+    wait: bool = False,
 ) -> Steps[Reader[Any]]:
     """Place an order on ready-made terms, such as a counter-offer's.
 
     If an earlier client of this application placed this `id`, the result is that order.
     With `unique_id`, it is refused while a neighbour that may have that order cannot be asked.
+    With `wait`, a refusal that could pass is raised only once the order's time is up.
     """
+    call = client, peer, receiver, bases, id, unique_id, auto_ack
+    if not wait and start_ns is None:
+        return _place(*call, None, terms, None)
+    called = now_ns()
+    if start_ns is not None:
+        terms, called = _starting_at(start_ns, terms, called)
+    terms = check(
+        wire.Order("-" if id is None else id, peer, receiver, terms, called, now=called)
+    ).terms
+    attempt = partial(_place, *call, partial(_is_same_call, peer, receiver, terms, wait))
+    if not wait:
+        return attempt(terms, called)
+    waiter = Waiter(((peer, receiver),), terms, called, id)
+    if id is not None:
+        attempt = partial(_once_welcome, client, waiter, attempt)
+    return in_line(client, waiter, attempt)
+
+
+def _once_welcome(
+    client: BaseClient,
+    waiter: Waiter,
+    attempt: Callable[[Terms, int], Steps[Reader[Any]]],
+    terms: Terms,
+    submitted: int,
+) -> Steps[Reader[Any]]:
+    """A try that the lead admits and the other node turns away would use the order's own ID up."""
+    assert waiter.id is not None
+    ((peer, receiver),), session = waiter.receivers, client.session
+    name, why, by = session.name_of(waiter.id), refusal(Reason.LINK_DOWN), waiter.last_try_at
+    with suppress(NodeBusy, NodeUnreachable):
+        ref = session.ask_aside(
+            wire.GetReceiver, now_ns(), peer=peer, receiver=receiver, id=waiter.id
+        )
+        if places := (yield from answer_to(client, ref, wire.Receiver, by=by)).places:
+            why = Quote(1.0)
+        else:
+            why = refusal(Reason.NOT_ACCEPTING if places is None else Reason.OVER_RECEIVER_LIMIT)
+    if why.reason:
+        with suppress(NodeBusy, NodeUnreachable):
+            ref = session.ask_aside(wire.GetQuote, now_ns(), peer=peer, terms=terms)
+            quote = (yield from answer_to(client, ref, wire.Quoted, by=by)).quote
+            why = quote if quote.reason else why
+            if (yield from status_of(client, name, None, 0, by=by)).opened:
+                why = Quote(1.0)  # An earlier client has placed it.
+    if why.reason:
+        raise Refused(name, why)
+    if submitted + _STALE_NS < (now := now_ns()) < by:
+        terms, submitted = waiter.remainder(now)
+    return (yield from attempt(terms, submitted))
+
+
+def _place(
+    client: BaseClient,
+    peer: str,
+    receiver: str,
+    bases: Sequence[Basis],
+    id: str | None,
+    unique_id: bool,
+    auto_ack: bool,
+    is_same_call: Callable[[wire.Status], bool] | None,
+    terms: Terms,
+    submitted: int | None,
+) -> Steps[Reader[Any]]:
+    """`is_same_call` knows an earlier order of this `id`, whose terms differ in their times."""
     session = client.session
     session.show_life()
-    may_repeat, now, submitted = id is not None, now_ns(), None
-    if start_ns is not None:
-        terms, submitted = _starting_at(start_ns, terms, now)
     order = session.place(
         peer,
         receiver,
         terms,
-        now,
+        now_ns(),
         id=id,
         bases=bases,
         submitted=submitted,
-        may_repeat=may_repeat,
+        may_repeat=id is not None,
         unique_id=unique_id,
     )
     try:
@@ -180,9 +259,9 @@ def create(
             session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
-        if order.declined.reason is Reason.ID_IN_USE and start_ns is not None:
+        if order.declined.reason is Reason.ID_IN_USE and is_same_call:
             status = yield from _caught_up_status(client, order.name)
-            if _is_same_call(status, peer, receiver, order.terms):
+            if is_same_call(status):
                 return (yield from _inherit(client, order, status, auto_ack))
         raise Refused(order.name, order.declined)
     if order.declined:
@@ -210,14 +289,15 @@ def _starting_at(start_ns: int, terms: Terms, now: int) -> tuple[Terms, int]:
     return terms.starting_in(start_ms), now + wait_ns - start_ms * MS
 
 
-def _is_same_call(status: wire.Status, peer: str, receiver: str, terms: Terms) -> bool:
-    """The time until a named start differs whenever its call is repeated."""
-    earlier = status.terms
-    if earlier is None or earlier.start_ms is None:
+def _is_same_call(peer: str, receiver: str, terms: Terms, wait: bool, status: wire.Status) -> bool:
+    """A repeated call has another time until its named start, and another time left to `wait`."""
+    if (earlier := status.terms) is None:
         return False
-    earlier = earlier.starting_in(terms.start_ms or 0)
+    if earlier.start_ms is not None:
+        earlier = earlier.starting_in(terms.start_ms or 0)
+    has_waited = wait and earlier.deadline_ms < terms.deadline_ms
     return (
-        isclose(earlier.deadline_ms, terms.deadline_ms)
+        (has_waited or isclose(earlier.deadline_ms, terms.deadline_ms))
         and replace(earlier, deadline_ms=terms.deadline_ms) == terms
         and (status.peer, status.receiver) == (peer, receiver)
     )

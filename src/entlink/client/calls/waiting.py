@@ -7,8 +7,10 @@ from typing import Any
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.errors import NodeBusy, NodeUnreachable, OverLimit, ProtocolError, error_for
+from entlink.client.patience import Waiter
 from entlink.client.questions import Question
 from entlink.client.reader import Steps, T
+from entlink.model.orders import Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
@@ -50,6 +52,14 @@ def patiently(client: BaseClient, question: Callable[[], Steps[T]]) -> Steps[T]:
             return (yield from question())
         yield from pause(client, ASK_AGAIN_S)
     return (yield from question())
+
+
+def in_line(
+    client: BaseClient, waiter: Waiter, attempt: Callable[[Terms, int], Steps[T]]
+) -> Steps[T]:
+    """Make the attempt again until it is no longer refused, behind the like ones before it."""
+    client._unless_returned(partial(client._patience.leave, waiter))
+    return (yield from client._patience.place(client.session, waiter, attempt))
 
 
 def pause(client: BaseClient, seconds: float) -> Steps[None]:

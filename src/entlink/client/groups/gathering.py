@@ -1,7 +1,8 @@
-"""One group at its requester: book every round, state the chance, and take the first whole round.
+"""One group at its requester: book its rounds, state the chance, and take the first whole round.
 
     a set waits on every link -> choose the round -> every receiver takes its set -> hand over
 
+A link books at most a second ahead, so each round that fails is replaced by a later one.
 The nodes know only the legs. A leg's outcome tells its receiver whether the round counted.
 """
 
@@ -20,10 +21,17 @@ from entlink.client.groups.receivers import Receivers
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Session
-from entlink.model.orders import MAX_START_MS, Cause, Quote, Reason, Terms, group_of
+from entlink.model.orders import (
+    MAX_START_MS,
+    Cause,
+    Quote,
+    Reason,
+    Terms,
+    group_of,
+)
 from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS
-from entlink.model.time import MS
+from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
 MAX_LINKS = 64
@@ -32,6 +40,8 @@ _SHARE_FOR_SINGLE_TURNS = 0.1
 _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
 _HEAD_START_NS = 20 * MS
+_LEAST_RETRY_MS = 100
+_MOST_AHEAD_NS = 9 * MAX_START_MS * MS // 10
 _TOO_SLOW = Quote(0.0, Reason.OVERLOADED, 250.0, cause=Cause.DELAY)
 _NO_ROOM = Cause.QUEUE, Cause.QUBITS
 _SLOWNESS = Cause.CPU, Cause.DELAY
@@ -50,15 +60,20 @@ class Gathering:
         answers: Answers,
         leftovers: list[Leg],
         id: str,
-        receivers: Sequence[tuple[str, str]],
+        by_peer: dict[str, str],
         terms: Terms,
+        submitted: int,
+        *,
+        waits: bool = False,
     ) -> None:
         """`terms` are those of one link's set, with the group's deadline and confidence.
 
         A client's groups share its `leftovers`, which are legs that are about to be cancelled.
+        A group that `waits` is tried again after a refusal that could pass.
         """
         self.name = session.name_of(id)
         self.legs: list[Leg] = []
+        """Those of its latest rounds."""
         self.chance: float | None = None
         """The group's chance. It is None until the group is admitted."""
         self._session = session
@@ -66,11 +81,14 @@ class Gathering:
         self._asker = Asker(session, clock, answers)
         self._leftovers = leftovers
         self._id = id
-        self._submitted = now = clock()
-        for peer, receiver in (by_peer := _by_peer(receivers)).items():
-            terms = check(wire.Order(id, peer, receiver, terms, now, now=now)).terms
-        self._terms = terms
-        self._answer_by = now + terms.deadline_ns - terms.unanswered_margin_ns
+        self._submitted = self._booked_at = submitted
+        self._terms, self._waits = terms, waits
+        self._deadline = submitted + terms.deadline_ns
+        self._answer_by = self._deadline - terms.unanswered_margin_ns
+        self._later = 0  # The chance counts on so many rounds that are not yet booked.
+        self._spare: list[Terms] = []  # These rounds are booked only if the chance needs them.
+        self._is_alone = True  # No other round was running when the last was booked.
+        self._lengths_ms = 0.0, 0.0  # of a whole round, and of the shortest that is worth booking
         self._receivers = Receivers(self._asker, by_peer, self._answer_by)
         self._links: dict[str, Calibration] = {}
         self._rounds: list[list[Leg]] = []
@@ -117,20 +135,62 @@ class Gathering:
         if not (table := list(filter(self._has_time_for, table))):
             raise Unanswered(self.name, Reason.DEADLINE)
         first, *later = table
+        self._later = rounds.later_rounds(self._terms, table[-1])
+        self._lengths_ms = life_ms, rounds.length_ms(first) / 2
         self._receivers.ask()
-        if first.deadline_ms + first.hold_ms > MAX_START_MS:  # The links would not be free then.
+        if rounds.is_patient(self._later):  # It has the time to let the links judge it calmly.
             self._probe(first)
-        self._place(first)
+            yield from self._asker.wait(self._probes, (self._submitted + self._deadline) // 2)
+            self._submitted, self._spare, later = self._clock(), later, []
+        elif first.deadline_ms + first.hold_ms > MAX_START_MS:  # The links would not be free then.
+            self._probe(first)
+        self._place(first, self._submitted)
         until = self._submitted + min(later[0].start_ns // 3, _HEAD_START_NS) if later else 0
         while any(leg.is_unanswered for leg in self.legs) and self._clock() < until:
             yield self.legs, until
             self._tend_legs()
+        if self._could_book_later():
+            self._probe(first)
+            for terms in filter(self._has_time_for, later):
+                self._place(terms, self._submitted)
+
+    def _could_book_later(self) -> bool:
         reasons = {leg.declined.reason for leg in self.legs if leg.declined}
-        if reasons - {Reason.HOPELESS, Reason.OVERLOADED}:
-            return  # No later round would get in either.
-        self._probe(first)
-        for terms in filter(self._has_time_for, later):
-            self._place(terms)
+        return reasons <= {Reason.HOPELESS, Reason.OVERLOADED}
+
+    def _book_on(self) -> int:
+        """Book a round in place of one that has failed. Returns when to look again, if at all.
+
+        Several at once would make the nodes seem slow, and the links would plan for that.
+        """
+        now, last = self._clock(), self._rounds[-1]
+        running = [legs for legs in self._rounds if not any(leg.is_over for leg in legs)]
+        failed = (last[0].terms.round or 0) + 1 - len(running)
+        depth = min(2 + failed, rounds.MAX_ROUNDS)  # Most groups need only their first rounds.
+        if len(running) >= depth or any(leg.is_unanswered for leg in last):
+            return NEVER
+        book_at, free_at = self._booked_at, now
+        if running:
+            leg = running[-1][0]
+            free_at = _start_of(leg) + int(rounds.length_ms(leg.terms) * MS)
+        if any(leg.chance is None for leg in last):
+            retry_ms = max((q.retry_after_ms or 0 for q in _refusals_in(last)), default=0)
+            book_at += int(min(max(retry_ms, _LEAST_RETRY_MS), MAX_START_MS) * MS)
+        at = max(now, book_at, free_at - _MOST_AHEAD_NS)
+        left = replace(self._terms, deadline_ms=(self._deadline - at) / MS)
+        terms = rounds.next_round(left, last[0].terms, (free_at - at) / MS, *self._lengths_ms)
+        if terms is None or any(map(_was_cancelled, self._rounds)):
+            return NEVER
+        if self._is_alone and (final := next(filter(_is_for_good, _refusals_in(last)), None)):
+            raise GroupFailed(self.name, final.reason or Reason.DEADLINE, self.chance or 0.0)
+        if at > now:
+            return at
+        if len(self._rounds) > 2 * rounds.MAX_ROUNDS and all(
+            leg.is_over for leg in self._rounds[0]
+        ):
+            del self._rounds[0], self.legs[: len(last)]
+        self._place(terms, now)
+        return now
 
     def _probe(self, leg: Terms) -> None:
         if not self._probes:
@@ -139,11 +199,12 @@ class Gathering:
     def _has_time_for(self, leg: Terms) -> bool:
         return self._clock() < self._submitted + leg.deadline_ns - leg.unanswered_margin_ns
 
-    def _place(self, terms: Terms) -> None:
+    def _place(self, terms: Terms, submitted: int) -> None:
+        self._booked_at, self._is_alone = submitted, all(leg.is_over for leg in self.legs)
         for number, (peer, receiver) in enumerate(self._receivers.by_peer.items()):
             id, now = f"{self._id}.{terms.round}-{number}", self._clock()
             leg = self._session.place(
-                peer, receiver, terms, now, id=id, submitted=self._submitted, new_id=True
+                peer, receiver, terms, now, id=id, submitted=submitted, new_id=True
             )
             assert isinstance(leg, Leg)
             self.legs.append(leg)
@@ -153,16 +214,18 @@ class Gathering:
         while True:
             self._session.ensure_open()
             self._tend_legs()
-            probes = self._asker.unanswered(self._probes) if self.chance is None else []
             if self.chance is None:
+                probes = self._asker.unanswered(self._probes)
                 yield from self._judge(bool(probes) or any(leg.is_unanswered for leg in self.legs))
             if self.chance is not None and (group := self._count_a_round()):
                 return group
+            until = self._answer_by if self.chance is None else self._book_on()
+            probes = self._asker.unanswered(self._probes) if self.chance is None else []
             running = [leg for leg in self.legs if not leg.is_over]
-            if self.chance is not None and not running:
+            if self.chance is not None and not running and until == NEVER:
                 raise GroupFailed(self.name, self._reason_for_failing(), self.chance)
-            times = [leg.fail_at for leg in running] + [self._answer_by] * (self.chance is None)
-            yield [*running, *probes], max(min(times), self._clock() + MS)
+            until = min([until, *(leg.fail_at for leg in running)])
+            yield [*running, *probes], max(until, self._clock() + MS)
 
     def _tend_legs(self) -> None:
         """Give up the rounds that have lost a leg.
@@ -171,7 +234,7 @@ class Gathering:
         """
         for legs in self._rounds:
             if ended := [leg for leg in legs if leg.is_over]:
-                has_begun = self._clock() >= self._submitted + legs[0].terms.start_ns
+                has_begun = self._clock() >= _start_of(legs[0])
                 if not has_begun or any(leg.chance is None for leg in ended):
                     self._abandon(legs)
 
@@ -215,7 +278,7 @@ class Gathering:
         self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.waiting_set])
         self._leftovers[:] = [leg for leg in self.legs if not leg.is_over]
         for leg in self._leftovers:
-            leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
+            leg.dismiss(min(now + _DISMISS_AFTER_NS, _start_of(leg)))
             self._session.review(leg)
 
     def _abandon(self, legs: Sequence[ClientOrder]) -> None:
@@ -229,7 +292,12 @@ class Gathering:
         reasons = [end.reason for end in sorted(ends, key=lambda end: -end.at_ns) if end.reason]
         if own := [r for r in reasons if r not in (Reason.UNMATCHED, Reason.CANCELLED)]:
             return own[0]
-        return Reason.DEADLINE if Reason.UNMATCHED in reasons else Reason.CANCELLED
+        if Reason.UNMATCHED in reasons:
+            return Reason.DEADLINE
+        if any(map(_was_cancelled, self._rounds)):
+            return Reason.CANCELLED
+        refusals = _refusals_in(self.legs)
+        return (refusals[-1].reason if refusals else None) or Reason.DEADLINE
 
     # Admission
 
@@ -242,11 +310,23 @@ class Gathering:
         for legs in self._rounds:
             chances.append((yield from allow_for(_chance(legs), legs[0].terms)))
         if_free = yield from allow_for(self._chance_if_free(), self.legs[0].terms)
-        chance = rounds.chance_of(chances, if_free or 1.0)  # Without quotes, assume the worst.
+        later = self._later if if_free else 0
+        chance = rounds.chance_of(chances, if_free or 1.0, later)  # No quotes? Assume the worst.
         if chance >= self._terms.confidence and chance > 0:
             self.chance = chance
-        elif is_final:
+        elif is_final and not self._book_a_spare():
             raise (yield from self._refusal(chances, if_free, chance))
+
+    def _book_a_spare(self) -> bool:
+        """A link that was idle has timed few messages, so it is asked again with the last round."""
+        spare = [*filter(self._has_time_for, self._spare)] if self._could_book_later() else []
+        self._spare = spare[1:]
+        if spare:
+            self._place(spare[0], self._submitted)
+        if len(spare) == 1:
+            self._probes = []
+            self._probe(spare[0])
+        return bool(spare)
 
     def _chance_if_free(self) -> float:
         quotes = self._asker.quotes(self._probes)
@@ -271,7 +351,9 @@ class Gathering:
         if objection := self._objection(is_hopeless):
             peer, quote = objection
         elif (is_silent and not is_hopeless) or self._asker.unanswered(self._probes):
-            return Unanswered(self.name, Reason.DEADLINE)
+            if not self._waits:
+                return Unanswered(self.name, Reason.DEADLINE)
+            peer, quote = None, _TOO_SLOW
         elif is_hopeless:
             peer, quote = yield from self._why_hopeless()
         elif is_unanswered:  # The first rounds were over before the links could admit them.
@@ -281,7 +363,7 @@ class Gathering:
         else:
             peer, quote = None, Quote(0.0, Reason.OVERLOADED, free_ms, cause=Cause.QUEUE)
         quote = replace(quote, chance=chance, counter_offers=())
-        if quote.reason in _MAY_HAVE_OFFERS:
+        if quote.reason in _MAY_HAVE_OFFERS and not (self._waits and quote.retry_after_ms):
             search = OfferSearch(
                 self._asker, self._receivers, self._links, free_ms, self._answer_by
             )
@@ -294,7 +376,8 @@ class Gathering:
 
     def _why_hopeless(self) -> GroupSteps[tuple[str | None, Quote]]:
         """Only a link can tell whether its hardware is to blame, or something that may pass."""
-        needed = rounds.needed_of_a_leg(self._terms.confidence, len(self._rounds), len(self._links))
+        count = len(self._rounds) + self._later
+        needed = rounds.needed_of_a_leg(self._terms.confidence, count, len(self._links))
         terms = replace(rounds.on_a_free_link(self.legs[0].terms), confidence=needed)
         refs = self._asker.ask_quotes([*self._links], terms)
         yield from self._asker.wait(refs, self._answer_by)
@@ -309,7 +392,8 @@ class Gathering:
         return [each for each in self._refusals() if each[1].cause in _NO_ROOM]
 
     def _is_hopeless(self, if_free: float) -> bool:
-        return rounds.chance_of([if_free] * len(self._rounds), if_free) < self._terms.confidence
+        at_best = rounds.chance_of([if_free] * len(self._rounds), if_free, self._later)
+        return at_best < self._terms.confidence
 
     def _is_hopeless_at_best(self, refs: Sequence[int]) -> bool:
         """Whether these quotes show that, even if the links with a passing trouble never fail."""
@@ -332,7 +416,8 @@ class Gathering:
         return None if first and is_hopeless and _is_for_luck(first[1]) else first
 
 
-def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
+def checked(receivers: Sequence[tuple[str, str]], terms: Terms) -> tuple[dict[str, str], Terms]:
+    """Each peer's receiver, and the terms as a node would read them."""
     try:
         listed = list(receivers)
         by_peer = dict(listed)
@@ -342,7 +427,29 @@ def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
         raise InvalidRequest(f"a group needs 1 to {MAX_LINKS} pairs of a peer and its receiver")
     if len(by_peer) < len(listed):
         raise InvalidRequest("a group can have only one set on each link")
-    return by_peer
+    for peer, receiver in by_peer.items():
+        terms = check(wire.Order("-", peer, receiver, terms, 0, now=0)).terms
+    return by_peer, terms
+
+
+def _start_of(leg: Leg) -> int:
+    return (leg.submitted_ns or 0) + leg.terms.start_ns
+
+
+def _refusals_in(legs: Sequence[Leg]) -> list[Quote]:
+    return [leg.declined for leg in legs if isinstance(leg.declined, Quote)]
+
+
+def _was_cancelled(legs: Sequence[Leg]) -> bool:
+    """The group gives a round up only for a leg that has ended, so somebody else has done this."""
+    ended = [leg for leg in legs if leg.is_over]
+    return bool(ended) and all(map(_is_given_up, ended))
+
+
+def _is_for_good(refusal: Quote) -> bool:
+    """A leg can also be refused for good only because its round is too near or too short."""
+    is_late = refusal.reason in (Reason.HOPELESS, Reason.DEADLINE)
+    return refusal.retry_after_ms is None and not is_late
 
 
 def _is_for_luck(refusal: Quote) -> bool:

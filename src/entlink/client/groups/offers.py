@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,6 +16,14 @@ _SPARE_RISK = 0.15
 """An offer leaves this part of its allowed risk unused, as measured delays change a little."""
 _LEAST_CHANCE = 0.1
 _ENTANGLED = 0.5
+_ROUNDS_OFFERED = *range(1, rounds.MAX_ROUNDS + 1), 32, 64, 128, 256, 512
+
+
+class _Chances(NamedTuple):
+    """Of one round, as a group would count it."""
+
+    booked: float
+    unbooked: float
 
 
 class OfferSearch:
@@ -61,27 +70,33 @@ class OfferSearch:
     def _soonest(self, terms: Terms) -> GroupSteps[CounterOffer | None]:
         """The terms with the first deadline, from their own on, that meets their confidence."""
         count, life_ms = len(self._links), rounds.life_ms(self._links.values(), terms)
-        later = (rounds.deadline_for(n + 1, life_ms, count) for n in range(rounds.MAX_ROUNDS))
-        chances: dict[float, float] = {}  # of a round, by its hold, which shows its length
+        later = (rounds.deadline_for(n, life_ms, count) for n in _ROUNDS_OFFERED)
+        chances: dict[float, _Chances] = {}  # by a round's hold, which shows its length
         for deadline_ms in (terms.deadline_ms, *(ms for ms in later if ms > terms.deadline_ms)):
             near = replace(terms, deadline_ms=deadline_ms)
             table = rounds.timetable(near, life_ms, count)
+            unbooked = rounds.later_rounds(near, table[-1])
             table = [leg for leg in table if (leg.start_ms or 0) >= self._free_ms]
             for leg in table:
                 if leg.hold_ms not in chances:
                     if not self._asker.has_time(self._until):
                         return None
                     chances[leg.hold_ms] = yield from self._chance_of_round(leg)
-            if any(chances.values()):
+            if any(each.booked for each in chances.values()):
                 places = yield from self._receivers.places()
                 table = [leg for leg in table if (leg.round or 0) < places]
-            chance = rounds.chance_of([chances[leg.hold_ms] for leg in table], 0.0)
+            booked = [chances[leg.hold_ms].booked for leg in table]
+            booked = booked[:1] if rounds.is_patient(unbooked) else booked
+            later_ones = [chances[leg.hold_ms].unbooked for leg in table[-1:]] * unbooked
+            chance = rounds.chance_of(booked + later_ones, 0.0)
             if 1 - chance <= (1 - terms.confidence) * (1 - _SPARE_RISK):
                 return CounterOffer(near, chance)
         return None
 
-    def _chance_of_round(self, leg: Terms) -> GroupSteps[float]:
+    def _chance_of_round(self, leg: Terms) -> GroupSteps[_Chances]:
         refs = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(leg))
         yield from self._asker.wait(refs, self._until)
-        chance = math.prod(0.0 if each.reason else each.chance for each in self._asker.quotes(refs))
-        return (yield from self._receivers.allow_for(chance, leg))
+        legs = [0.0 if each.reason else each.chance for each in self._asker.quotes(refs)]
+        booked = yield from self._receivers.allow_for(math.prod(legs), leg)
+        unbooked = yield from self._receivers.allow_for(rounds.chance_if_free(legs), leg)
+        return _Chances(booked, unbooked)

@@ -16,8 +16,11 @@ from entlink.model.time import MS
 MAX_ROUNDS = 16
 """However full a link's queue is, it has about so many places for an application."""
 MOST_CONFIDENT = 0.999
+_SURE_SHARE = 0.25
+"""A group gets over this part of its rounds beside any rival. See journal/waiting.md."""
 _FIRST_START_MS, _FIRST_START_MS_PER_LINK = 3, 0.5
 """The links need this long to admit the first round."""
+_NEXT_START_MS = 10
 _GAP_MS = 3
 """The receivers need this long to hear that a round has failed, and to release its sets."""
 _AFTER_A_ROUND = 0.1
@@ -38,7 +41,10 @@ def life_ms(links: Iterable[Calibration], terms: Terms) -> float:
 
 
 def timetable(terms: Terms, life_ms: float, links: int) -> list[Terms]:
-    """The terms of each round's legs. The rounds are spread evenly until the group's deadline."""
+    """The terms of the legs of each round that can be booked now.
+
+    If all can, they are spread evenly until the group's deadline.
+    """
     last_ms = terms.deadline_ms - terms.verdict_margin_ns / MS
     first_ms = min(_FIRST_START_MS + _FIRST_START_MS_PER_LINK * links, last_ms / 2)
     first_ms = max(first_ms, math.ceil(MIN_DEADLINE_MS - _with_margin(life_ms)))
@@ -53,21 +59,48 @@ def timetable(terms: Terms, life_ms: float, links: int) -> list[Terms]:
     return [_leg(terms, n, at, min(at + life_ms, last_ms)) for n, at in enumerate(starts_ms)]
 
 
+def is_patient(later: int) -> bool:
+    """A group with so many later rounds books only as many at first as its confidence needs."""
+    return later >= MAX_ROUNDS
+
+
+def next_round(
+    terms: Terms, last: Terms, free_ms: float, life_ms: float, least_ms: float
+) -> Terms | None:
+    """The legs that follow `last`, if the deadline leaves them at least so long.
+
+    The group's earlier rounds take the links for `free_ms`.
+    """
+    start_ms = math.ceil(max(free_ms + _GAP_MS, _NEXT_START_MS))
+    end_ms = min(start_ms + life_ms, terms.deadline_ms - terms.verdict_margin_ns / MS)
+    is_worth_it = end_ms - start_ms >= least_ms
+    return _leg(terms, (last.round or 0) + 1, start_ms, end_ms) if is_worth_it else None
+
+
+def later_rounds(terms: Terms, last: Terms) -> int:
+    """How many more rounds the group can count on after this leg's. They are not yet booked."""
+    rounds = (terms.deadline_ms - last.deadline_ms) / (length_ms(last) + _GAP_MS)
+    return int(_SURE_SHARE * rounds)
+
+
 def deadline_for(rounds: int, life_ms: float, links: int) -> float:
     """The least deadline that has room for so many whole rounds."""
     first_ms = _FIRST_START_MS + _FIRST_START_MS_PER_LINK * links
     return math.ceil(_with_margin(first_ms + rounds * (life_ms + _GAP_MS)))
 
 
-def chance_of(rounds: Sequence[float], if_free: float) -> float:
+def chance_of(rounds: Sequence[float], if_free: float, later: int = 0) -> float:
     """The chance that some round succeeds. `if_free` is a round's chance on links that are free.
 
     Fresh rounds have independent luck. But an order that holds up one round may hold up the next
     too, so whatever a round's chance lacks of `if_free` is taken to strike all rounds together.
+    Such orders are over before the `later` rounds, which count if the links have taken any round.
     """
     chance, unlucky = 0.0, 1.0
     for each in sorted(rounds, reverse=True):
         chance, unlucky = chance + each * unlucky, unlucky * (1 - max(each, if_free))
+    if chance and later:
+        chance = 1 - (1 - chance) * (1 - if_free) ** later
     return min(chance, MOST_CONFIDENT)
 
 

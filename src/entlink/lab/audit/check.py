@@ -36,6 +36,7 @@ from entlink.lab.audit.promises.progress import ProgressChecker
 from entlink.lab.audit.promises.readings import check_readings
 from entlink.lab.audit.promises.starts import check_start
 from entlink.lab.audit.promises.tickets import check_notices, check_ticket
+from entlink.lab.audit.promises.waiting import check_waits
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
 from entlink.lab.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
@@ -79,6 +80,7 @@ def audit(
     for noisy in noisy_batches:
         check_noise(*noisy, nature, disruptions, findings)
     check_notices(seen, disruptions, findings)
+    check_waits(seen, disruptions, findings)
 
     orders = []
     placed: defaultdict[str, list[Story]] = defaultdict(list)

@@ -191,6 +191,24 @@ class Submitted(_AboutOrder):
     """When the requester's own clock reaches the deadline, if that clock is not the recorder's."""
 
 
+Ending = Literal["returned", "refused", "unanswered", "given_up"]
+
+
+class Waited(_ByApplication):
+    """A call that asked to wait ended at `t`. Each of its `tries` is on record as an order."""
+
+    client: str
+    number: int
+    """A client's calls are numbered as they came."""
+    peer: str
+    terms: Asked
+    deadline_at: Nanoseconds
+    tries: list[str]
+    ending: Ending
+    could_pass: bool = True
+    """Whether the link's last refusal, if there was one, named a time to retry."""
+
+
 class Offer(Struct, frozen=True, gc=False):
     terms: Asked
     chance: float
@@ -333,7 +351,7 @@ OrderRecord = (
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
-    | Arrived | Timed | CpuLoad | Configured | Sharing | TicketsInDoubt | OrderRecord
+    | Arrived | Timed | CpuLoad | Configured | Sharing | TicketsInDoubt | Waited | OrderRecord
 )  # fmt: skip
 
 

@@ -57,9 +57,12 @@ class Kind(StrEnum):
     SECOND_ORDER = "second_order"
     NEEDLESS_DOUBT = "needless_doubt"
     NOT_RESTORED = "not_restored"
+    GAVE_UP_EARLY = "gave_up_early"
+    ADMITTED_AFTER_GIVING_UP = "admitted_after_giving_up"
 
     OUT_OF_ORDER = "out_of_order"
     PERIOD_OUT_OF_ORDER = "period_out_of_order"
+    LINE_JUMPED = "line_jumped"
 
     CHANCE_BELOW_CONFIDENCE = "chance_below_confidence"
     CHANCES_OVERSTATED = "chances_overstated"

@@ -8,6 +8,7 @@ from entlink.client import events
 from entlink.client.credential import Credential
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
+from entlink.client.patience import Patience, Waiter
 from entlink.client.session import Question, Session
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
@@ -19,6 +20,7 @@ from entlink.lab.virtual.player import Habits, Notebook, QuirkyPlayer
 from entlink.lab.virtual.process import Process, Step, Turn
 from entlink.lab.virtual.stream import VirtualStream
 from entlink.lab.virtual.timing import Timing
+from entlink.lab.virtual.waits import VirtualWait
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 
@@ -52,9 +54,12 @@ class ApplicationProcess(Process):
         self._stream: VirtualStream | None = None
         self.notebook = Notebook()
         self.groups: list[VirtualGroup] = []
-        self._open_groups: list[VirtualGroup] = []
+        self.calls: list[VirtualGroup | VirtualWait] = []
+        """Those that have yet to end, as they came."""
+        self._dead_calls: list[object] = []
+        self._waits = 0
         self._leftover_legs: list[Leg] = []
-        self._forecasts: list[records.Submitted | records.NotReading] = []
+        self._forecasts: list[records.Submitted | records.Waited | records.NotReading] = []
         """Its records that say when its clock will show some time."""
         if not timing.steady_clients:
             self.clock = SystemClock(self.new_clock())
@@ -73,16 +78,24 @@ class ApplicationProcess(Process):
         self.nudge()
         return order
 
-    def group(self, peers: Sequence[str], terms: Terms) -> VirtualGroup:
+    def group(self, peers: Sequence[str], terms: Terms, *, wait: bool = False) -> VirtualGroup:
         """Order a group now, with the applications of this name at the `peers`."""
         host = self, self.session, self.player, self._leftover_legs
-        group = VirtualGroup(
-            *host, self.session.lanes.made_up_id(f"g{len(self.groups)}"), peers, terms
-        )
+        id = self.session.lanes.made_up_id(f"g{len(self.groups)}")
+        group = VirtualGroup(*host, id, peers, terms, self._patience if wait else None)
         self.groups.append(group)
-        self._open_groups.append(group)
+        self.calls.append(group)
         self.nudge()
         return group
+
+    def wait(self, peer: str, terms: Terms, id: str | None = None) -> VirtualWait:
+        """Place an order that asks to wait."""
+        waiter = Waiter(((peer, self.credential.app),), terms, self.now(), id)
+        self._waits += 1
+        call = VirtualWait(self, self.session, self.player, self._patience, waiter, self._waits)
+        self.calls.append(call)
+        self.nudge()
+        return call
 
     def cancel(self, order: ClientOrder) -> None:
         self.post(self.player.cancel, order)
@@ -153,6 +166,7 @@ class ApplicationProcess(Process):
         steady, clock = self.timing.steady_clients, self.timing.shared_clock or self.name
         client_id = self._client_id or self.rng.randbytes(8).hex()
         self.session = Session(self.credential, client_id, clock, steady=steady)
+        self._patience = Patience(self.now, lambda _: None)  # Every call looks in every turn.
         if self.timing.lifelines:
             self._node.living_clients.add(self.session.show_life(self.session.client_id))
         record = self._record if steady else self._record_forecast
@@ -168,12 +182,13 @@ class ApplicationProcess(Process):
         return self.clock.time_of(reading)
 
     def _record_forecast(self, record: HistoryRecord) -> None:
-        if isinstance(record, records.Submitted | records.NotReading):
+        if isinstance(record, records.Submitted | records.Waited | records.NotReading):
             self._forecasts.append(record)
         self._record(record)
 
     def _die(self) -> None:
-        self._open_groups, self._leftover_legs = [], []
+        self._dead_calls += self.calls  # Collecting one would run its clean-up at a random moment.
+        self.calls, self._leftover_legs = [], []
         if self.session.closed:
             self.notebook.unrecorded += self.session.unrecorded(self.now())
         self._node.living_clients.discard(self.session.client_id)
@@ -213,10 +228,10 @@ class ApplicationProcess(Process):
         if now >= player.wake_at:
             player.advance()
         self._handle_events()
-        for group in self._open_groups:
-            group.advance()
+        for call in self.calls:
+            call.advance()
             self._handle_events()
-        self._open_groups = [group for group in self._open_groups if group.result is None]
+        self.calls = [call for call in self.calls if call.result is None]
         if (data := session.data_to_send()) and (stream := self._stream):
             yield Step.DECIDED
             self._note_lines("->", data)
@@ -226,14 +241,14 @@ class ApplicationProcess(Process):
                 data = data[sent:]
                 yield Step.SENDING
             stream.write(self, data)
-        groups_at = (group.wake_at for group in self._open_groups)
-        self._sleep_until(min(session.wake_at, player.wake_at, *groups_at))
+        calls_at = (call.wake_at for call in self.calls)
+        self._sleep_until(min(session.wake_at, player.wake_at, *calls_at))
 
     def _handle_events(self) -> None:
         while event := self.session.next_event():
             self.player.handle(event)
-            for group in self._open_groups:
-                group.hear(event)
+            for call in self.calls:
+                call.hear(event)
             if self.on_event:
                 self.on_event(event)
 

@@ -6,9 +6,10 @@ from functools import partial
 from entlink.client import events
 from entlink.client.errors import EntlinkError
 from entlink.client.groups.asking import Answers
-from entlink.client.groups.gathering import Gathering
+from entlink.client.groups.gathering import Gathering, checked
 from entlink.client.groups.handing import Group
 from entlink.client.leg import Leg
+from entlink.client.patience import Patience, Tries, Waiter
 from entlink.client.session import Session
 from entlink.lab.virtual.player import QuirkyPlayer
 from entlink.lab.virtual.process import Process
@@ -29,7 +30,9 @@ class VirtualGroup:
         id: str,
         peers: Sequence[str],
         terms: Terms,
+        patience: Patience | None = None,
     ) -> None:
+        """With `patience`, the group asks to wait."""
         self.terms = terms
         self.result: Group | EntlinkError | None = None
         self.began_at = host.loop.now
@@ -39,14 +42,23 @@ class VirtualGroup:
         self.cancelled_while_open: list[Leg] = []
         """The legs that had no outcome when a cancel of theirs was answered `ok`."""
         self._answers: Answers = {}
-        receivers = [(peer, session.credential.app) for peer in peers]
-        self.gathering = Gathering(
-            session, host.now, self._answers, leftovers, id, receivers, terms
-        )
-        self._steps = self.gathering.run()
+        self.legs: list[Leg] = []
+        """All that it has placed."""
+        by_peer, terms = checked([(peer, session.credential.app) for peer in peers], terms)
+        new = partial(Gathering, session, host.now, self._answers, leftovers)
+        self.gathering = new(id, by_peer, terms, host.now())
+        self._steps: Tries[Group] = self.gathering.run()
+
+        def attempt(left: Terms, submitted: int) -> Tries[Group]:
+            self._note_legs()
+            self.gathering = new(f"{id}-{len(self.legs)}", by_peer, left, submitted, waits=True)
+            return self.gathering.run()
+
+        if patience:
+            waiter = Waiter(tuple(by_peer.items()), terms, host.now())
+            self._steps = patience.place(session, waiter, attempt)
         self._host = host
         self._player = player
-        self._noted = 0
 
     def hear(self, event: events.Event) -> None:
         if isinstance(event, events.Answered) and event.ref in self._answers:
@@ -68,8 +80,13 @@ class VirtualGroup:
             self.good_until = self._host.clock.time_of(stop.value.good_until_ns)
         except EntlinkError as error:
             self.result, self.ended_at = error, self._host.loop.now
-        for leg in self.gathering.legs[self._noted :]:
-            self._player.note_leg(leg)
-        self._noted = len(self.gathering.legs)
+        self._note_legs()
         if isinstance(self.result, Group):
             self._player.keep_group(self.result, self.gathering.legs, self.terms.hold_ms)
+
+    def _note_legs(self) -> None:
+        booked = self.gathering.legs
+        noted = booked.index(self.legs[-1]) + 1 if self.legs and self.legs[-1] in booked else 0
+        for leg in booked[noted:]:
+            self.legs.append(leg)
+            self._player.note_leg(leg)

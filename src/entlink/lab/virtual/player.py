@@ -137,7 +137,7 @@ class QuirkyPlayer(Player):
             if name in notebook.cursors:
                 continue
             if self.habits.retries and self._clock() < placed.submitted + placed.terms.deadline_ns:
-                self._place(placed)
+                self.place_as(placed)
             else:
                 del notebook.open[name]
                 self.look_up(name)
@@ -155,7 +155,7 @@ class QuirkyPlayer(Player):
         """By default the receiver is the application of the same name, and the ID is its own."""
         self._notebook.orders_placed += 1
         id = None if is_made_up else id or f"o{self._notebook.orders_placed}"
-        return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
+        return self.place_as(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
 
     def note_leg(self, leg: ClientOrder) -> None:
         """A group has placed this order. No successor will place it again."""
@@ -180,6 +180,18 @@ class QuirkyPlayer(Player):
         now = self._clock()
         self._record(records.Cancelled(*self._about(order.name, now)))
         self._session.cancel(order, now)
+
+    def abandon(self, order: ClientOrder) -> None:
+        """The call that was placing it has been given up."""
+        self._record(records.Cancelled(*self._about(order.name)))
+        self._session.abandon(order, self._clock())
+
+    def note_used_up(self, order: ClientOrder) -> None:
+        """An earlier try of a call that waits was admitted under this ID, and then turned away."""
+        self._record(records.Refused(*self._about(order.name), Reason.ID_IN_USE, 0.0))
+
+    def note_call(self, call: records.Waited) -> None:
+        self._record(call)
 
     def close(self, *, detach: bool) -> None:
         """From now on it only notes what it is told."""
@@ -247,6 +259,9 @@ class QuirkyPlayer(Player):
                     self._record(records.Chosen(*about, is_confirmed, leg.is_early))
         if isinstance(event, events.PairsVoided):
             self._notebook.voids.append((event.order.name, event.positions))
+        elif isinstance(event, events.OrderUnanswered):  # A call has given a resumable order up.
+            ended = events.Outcome("failed", event.reason, event.at_ns)
+            event = events.OrderEnded(event.at_ns, event.order, ended)
         elif isinstance(event, events.OrderEnded) and _is_cancelled_by_its_group(event):
             self._record(records.Cancelled(*self._about(event.order.name, event.at_ns)))
         elif isinstance(event, events.OrderIncoming) and isinstance(event.order, Leg):
@@ -276,7 +291,7 @@ class QuirkyPlayer(Player):
                 times = map(self._true_time, (self._clock(), group.good_until_ns))
                 self._notebook.received.append(ReceivedGroup(group, *times))
 
-    def _place(self, placed: Placed) -> ClientOrder:
+    def place_as(self, placed: Placed) -> ClientOrder:
         peer, receiver, terms, id, bases, submitted = placed
         order = self._session.place(
             peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted

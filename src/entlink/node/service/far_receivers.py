@@ -35,14 +35,15 @@ class FarReceivers:
             return
         self._asked[number := next(self._numbers)] = connection, request.ref
         self._end.alarms[self._give_up, number] = now + _PATIENCE_NS
-        self._end.peer.send(AskReceiver(number, connection.app, request.receiver), Pace.URGENT)
+        question = AskReceiver(number, connection.app, request.receiver, request.id or "?")
+        self._end.peer.send(question, Pace.URGENT)
 
     def _give_up(self, number: int, _: int) -> None:
         connection, ref = self._asked.pop(number)
         connection.send(Error("busy", f"node {self._end.config.peer} has not answered", ref))
 
     def _on_question(self, question: AskReceiver, _: int) -> None:
-        order = order_name(self._end.config.peer, question.app, "?")
+        order = order_name(self._end.config.peer, question.app, question.id)
         accepting = self._clients.accepting(question.receiver, order)
         places = min(sum(map(places_of, accepting)), _MOST_PLACES) if accepting else None
         lag = self._clients.lags.by_app.get(question.receiver, Lag())

@@ -129,9 +129,11 @@ class GetQuote(_Question):
     terms: Terms
 
 
-class GetReceiver(_Question):
+class GetReceiver(_Question, omit_defaults=True):
     peer: Name
     receiver: Name
+    id: OrderId | None = None
+    """That of an order to come, as a receiver may accept only some IDs."""
 
 
 class Ack(_Request, omit_defaults=True):

@@ -32,6 +32,8 @@ class History:
         self.clients: Counter[Application] = Counter()
         """How many each application is known to have started."""
         self.notices: list[tuple[int, records.TicketsInDoubt]] = []
+        self.waits: list[tuple[int, records.Waited]] = []
+        """Each with the origin of its clock."""
         self.freezes: dict[Application | int, list[Interval]] = {}
         """By application, or by part for a whole process."""
         self.doubtful_freezes: dict[Application | int, list[Interval]] = {}
@@ -56,6 +58,7 @@ class History:
         self._origin = 0
         self._part = 0
         self._terms: dict[records.Asked, records.Asked] = {}
+        self._refused_terms: dict[str, records.Asked] = {}  # of the names that were placed again
 
     def read(self, history: Iterable[records.HistoryRecord]) -> None:
         handlers: dict[type, Callable[[Any], None]] = {
@@ -71,6 +74,7 @@ class History:
             records.ClockSample: self._clock_sample,
             records.Started: lambda each: self.clients.update([(each.node, each.app)]),
             records.TicketsInDoubt: lambda each: self.notices.append((self._origin + each.t, each)),
+            records.Waited: lambda each: self.waits.append((self._origin, each)),
             records.Killed: self._killed,
             records.Frozen: self._frozen,
             records.NotReading: self._not_reading,
@@ -164,6 +168,8 @@ class History:
         story, _ = self._end(record)
         if story.terms is not None and story.refusal is None:
             return  # a retry, which the first submission's deadline still governs
+        if story.terms is not None:
+            self._refused_terms[story.name] = story.terms
         story.refusal = None
         story.terms = self._terms.setdefault(record.terms, record.terms)
         story.link = sys.intern(link_between(record.node, record.peer))
@@ -181,6 +187,8 @@ class History:
             self._origin + record.t, "refused", sys.intern(record.reason), record.cause
         )
         story.chance, story.counter_offers = record.chance, record.counter_offers
+        if record.reason == "id_in_use":  # The nodes have the request that was refused before it.
+            story.terms = self._refused_terms.get(story.name, story.terms)
 
     def _acknowledged(self, record: records.Acknowledged) -> None:
         story, _ = self._end(record)

@@ -47,6 +47,19 @@ class CaseGroup(Struct, frozen=True):
     terms: Terms
     cancel_after_s: float | None = None
     """An operator then cancels the first leg that is still open."""
+    wait: bool = False
+
+
+class CaseWait(Struct, frozen=True):
+    """An order that asks to wait."""
+
+    at_s: float
+    app: str
+    node: str
+    peer: str
+    terms: Terms
+    id: str | None = None
+    given_up_after_s: float | None = None
 
 
 class Strike(Struct, frozen=True):
@@ -74,6 +87,7 @@ class Case(Struct, frozen=True):
     groups: tuple[CaseGroup, ...] = ()
     short_orders: tuple[CaseOrder, ...] = ()
     """The library makes up their IDs."""
+    waits: tuple[CaseWait, ...] = ()
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -90,7 +104,7 @@ class Case(Struct, frozen=True):
         for r in (*self.requests, *self.short_orders):
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
-        yield from map(repr, self.groups)
+        yield from map(repr, (*self.groups, *self.waits))
         for strike in self.strikes:
             cue, step = strike.moment.cue, strike.moment.step
             after = f", after a record of {cue.__name__}" if cue else ""

@@ -222,6 +222,7 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
         return max([now, *deadlines]) + VERDICT_GRACE_NS
     if actions & {"power_cut_station", "move_station", *HOST_ACTIONS}:
         deadlines += [now + request.terms.deadline_ns for request in case.requests]
+        deadlines += [now + wait.terms.deadline_ns for wait in case.waits]
     return max([now, *deadlines]) + SILENT_HOLDER_NS
 
 
@@ -257,7 +258,9 @@ def _unfulfilled(probes: list[ClientOrder]) -> Iterator[Failure]:
 
 def _wait_for_outcomes(cluster: Cluster) -> None:
     applications = cluster.applications.values()
-    cluster.run_until(lambda: not any(a.player.open_orders for a in applications), within_s=200)
+    cluster.run_until(
+        lambda: not any(a.player.open_orders or a.calls for a in applications), within_s=200
+    )
 
 
 def _leaks(cluster: Cluster) -> Iterator[Failure]:
@@ -291,7 +294,9 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
         orders += [(leg.name, hub.credential.app, leg.peer) for leg in legs]
     placed = (r for r in cluster.history if isinstance(r, records.Submitted))
     orders += {(r.order, r.app, r.peer): None for r in placed if TICKET_ID.fullmatch(r.order)}
-    for name, app, peer in orders:
+    waits = (r for r in cluster.history if isinstance(r, records.Waited))
+    orders += [(r.tries[-1], r.app, r.peer) for r in waits if r.tries]
+    for name, app, peer in dict.fromkeys(orders):
         links[name] = link_name(origin_of(name), peer)
         for node in (origin_of(name), peer):
             cluster.app(node, app).player.look_up(name, on_error=damaged.append)

@@ -13,7 +13,7 @@ from entlink.lab.virtual.groups import VirtualGroup
 from entlink.lab.virtual.injector import NODE_KILLS
 from entlink.lab.virtual.player import ReceivedGroup
 from entlink.lab.virtual.search.checks import Failure
-from entlink.model.orders import Terms
+from entlink.model.orders import Terms, group_of
 from entlink.model.time import MAX_DRIFT
 
 _SPOILS_SETS = {*NODE_KILLS, "kill_app", "power_cut_station", "noisy"}
@@ -55,8 +55,9 @@ def _stays_good(view: ReceivedGroup, terms: Terms, truth: StoredTruth) -> Iterat
 def _only_its_round_counts(group: VirtualGroup) -> Iterator[Failure]:
     """The audit has checked that the receivers heard no other outcomes than the hub's."""
     counted = group.result.round if isinstance(group.result, Group) else None
-    for leg in group.gathering.legs:
-        if bool(leg.outcome and leg.outcome.fulfilled) != (leg.terms.round == counted):
+    for leg in group.legs:
+        counts = leg.terms.round == counted and group_of(leg.name) == group.gathering.name
+        if bool(leg.outcome and leg.outcome.fulfilled) != counts:
             yield Failure(
                 "wrong_round", f"{leg.name} is {leg.outcome}, and round {counted} counted"
             )

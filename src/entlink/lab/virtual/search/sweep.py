@@ -71,6 +71,9 @@ def _simplifications(case: Case) -> Iterator[Case]:
     for size in (size for size in (16, 4, 1) if size <= len(short)):
         for i in range(0, len(short), size):
             yield replace(case, short_orders=short[:i] + short[i + size :])
+    for size in (size for size in (16, 4, 1) if size <= len(case.waits)):
+        for i in range(0, len(case.waits), size):
+            yield replace(case, waits=case.waits[:i] + case.waits[i + size :])
     for i in range(len(case.groups)):
         yield replace(case, groups=case.groups[:i] + case.groups[i + 1 :])
     for i in range(len(strikes)):

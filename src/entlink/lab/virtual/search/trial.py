@@ -20,7 +20,7 @@ from entlink.lab.virtual.hosts import strike_hosts
 from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.attrition import bounds_of
-from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, Meddler, Meddling
+from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, CaseWait, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
@@ -125,8 +125,12 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
     for group in case.groups:
         hub = cluster.app(group.node, group.app)
         cluster.at(group.at_s, hub.post, _place_group, cluster, hub, group)
+    for wait in case.waits:
+        requester = cluster.app(wait.node, wait.app)
+        cluster.at(wait.at_s, requester.post, _place_wait, cluster, requester, wait)
     requests = *case.requests, *case.short_orders
-    cluster.run(max([each.at_s for each in requests] + [g.at_s for g in case.groups], default=0))
+    times = [g.at_s for g in case.groups] + [wait.at_s for wait in case.waits]
+    cluster.run(max([each.at_s for each in requests] + times, default=0))
     cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
     cluster.loop.run_until(cluster.faults.healed_at)
 
@@ -138,10 +142,21 @@ def _place(requester: ApplicationProcess, request: CaseOrder) -> None:
 
 def _place_group(cluster: Cluster, hub: ApplicationProcess, group: CaseGroup) -> None:
     if not hub.session.closed:
-        placed = hub.group(group.peers, group.terms)
+        placed = hub.group(group.peers, group.terms, wait=group.wait)
         if group.cancel_after_s is not None:
             operator, at_s = cluster.operator(group.node), cluster.now_s + group.cancel_after_s
             cluster.at(at_s, operator.post, lambda: placed.cancel_a_leg(operator.player))
+
+
+def _place_wait(cluster: Cluster, requester: ApplicationProcess, wait: CaseWait) -> None:
+    def give_up() -> None:
+        if call in requester.calls:
+            call.give_up()
+
+    if not requester.session.closed:
+        call = requester.wait(wait.peer, wait.terms, wait.id)
+        if wait.given_up_after_s is not None:
+            cluster.at(cluster.now_s + wait.given_up_after_s, requester.post, give_up)
 
 
 def _meddler(cluster: Cluster, request: CaseOrder, by: Meddler) -> ApplicationProcess:
@@ -169,6 +184,8 @@ def _tally(cluster: Cluster, report: AuditReport) -> Counter[str]:
     tally["swaps"] = sum(len(each.notebook.swaps) for each in cluster.applications.values())
     groups = (group for each in cluster.applications.values() for group in each.groups)
     tally.update(f"groups: {type(group.result).__name__}" for group in groups if group.result)
+    waits = (each for each in cluster.history if isinstance(each, records.Waited))
+    tally.update(f"waits {w.ending}{' after refusals' * (len(w.tries) > 1)}" for w in waits)
     tally["pairs delivered"] = report.pairs_delivered
     tally["pairs one-sided"] = report.pairs_one_sided
     tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))

@@ -1,0 +1,40 @@
+# Orders that wait, and groups that go on
+
+## The problem
+
+An idle link refused a part of any burst of more than a few dozen orders, although each had an hour. So every application needed a retry loop.
+A group got at most 16 rounds, all in its first second, and was refused on idle links with 20 s to spare.
+
+## Where an order waits
+
+| Option | Verdict |
+|---|---|
+| In the node, as a longer queue | Not built. A waiting order would be one more thing to replicate, bound, recover and share fairly, and would be a promise without a chance. |
+| In the library, with the first request sent again | Not built. The node takes an old `submitted` for a request that was held up: it blames `delay`, repeats its earlier refusal, and after a restart of both ends answers `node_unreachable`. |
+| In the library, with a new request for the time that is left | Taken. The node needs no change, and tickets, turns and hubs work as they are. When too little time is left the link says `hopeless`, which is the signal to stop. |
+
+- A link remembers plans for 32 shapes of terms, and forgets them all when it has more. So the time that is left is rounded down to six bits, which costs at most 3% of it.
+- Only the first of a line of like orders tries. That keeps their order and their cost: 200 sets on a virtual link take 5.4 s, where gathering alone takes 4.9 s, and meet fewer than 200 refusals. The price is one admission for each round trip in a line.
+- Unlike orders have a line each, so all the lines for one link share 100 retries a second.
+
+**A wrong guess.** An ID of the application's own seemed free to use again after a refusal. But if the requester's node leads, it admits the order before the other node turns it away, and the name is then taken.
+Ordering before the receiver ran used the ID up every time. A chain of derived IDs would make `look_up(id)` answer for the wrong order. So such a call first asks `get_receiver`, which also shows a dead peer.
+A race, or a follower that is short of CPU, can still use the ID up.
+
+## Groups
+
+The case is three links of 200 pairs a second, sets of 8 that last 50 ms, and a deadline of 20 s, on real processes. Each row is ten groups, on a machine that was running other work.
+
+| Option | Fulfilled | Rounds until the winner | What the links stated for a round |
+|---|---|---|---|
+| 16 rounds, as before | 0 | | |
+| 16 more whenever all have failed | 5 | 5 to 82 | 0.006, against 0.07 in a quote |
+| One more for each that fails | 6 | 12 to 37 | The same for the first 16, of which one won |
+| Also quotes first, and first rounds one at a time | 9 | 1 to 49 | 0.04 to 0.06 |
+
+The 48 legs of one booking make the nodes seem slow, and the links then plan all those legs with a wider margin, and few of those rounds win. Groups with short deadlines still book all their rounds at once, and may gain in the same way.
+
+**The chance of rounds that are not yet booked.** On a virtual pair of links, a group that never wins got 317 rounds in 20 s alone. It got 94 to 101 beside five sets a second, beside those and a key order, or beside a flood. So its chance counts a quarter of them.
+On links that stay idle this understates it: a stated 0.98 is a true 0.9999. A group with a round's chance below about 0.03 is refused at 20 s, although idle links would serve it.
+
+A modest application beside such groups had 459 of 584 orders fulfilled, against 542 alone, and 396 beside a loop of one-second groups that obeys the retry times.
