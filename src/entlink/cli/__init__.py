@@ -44,7 +44,8 @@ COMMANDS = {
     "Change a running network": {
         "apply": "make the network match an edited links.csv, after showing what will change",
         "link": "list, add or remove links",
-        "app": "list, add or remove applications",
+        "app": "list, add, limit or remove applications",
+        "cancel": "cancel an application's order",
         "driver": "list hardware drivers, put a link on one, or test one",
         "processor": "show or set up the processors, which apply gates",
         "workers": "set how many processes a node has",

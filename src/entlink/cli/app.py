@@ -1,7 +1,8 @@
-"""List a network's applications, add or remove one, or replace its tokens.
+"""List a network's applications, add, limit or remove one, or replace its tokens.
 
 entlink app list
 entlink app add key n0001 n0002 --weight 3
+entlink app limit key --max-share 0.3 --max-duration 12h
 entlink app renew key
 entlink app remove key
 
@@ -13,6 +14,7 @@ import argparse
 from functools import partial
 
 from entlink.cli import numbers, revocation
+from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
@@ -23,7 +25,7 @@ from entlink.runtime.config.network_file import load_network
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True)
-    add_directory(actions.add_parser("list", help="show where each runs, and its weight"))
+    add_directory(actions.add_parser("list", help="show their nodes, weights and limits"))
     add = actions.add_parser("add", help="write its credentials, or change its weight")
     remove = actions.add_parser("remove", help="revoke its credentials, and cancel its orders")
     renew = actions.add_parser("renew", help="replace its tokens, and keep its orders")
@@ -34,6 +36,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add.add_argument(
         "--weight", type=float, help="its share of a contested link (default: as it was, or 1)"
     )
+    limit = actions.add_parser("limit", help="bound what any link promises it from now on")
+    limit.add_argument("name", metavar="NAME")
+    add_directory(limit)
+    share = "of a link's time, and of its qubits for long holds (default: as it was)"
+    limit.add_argument("--max-share", type=numbers.share, metavar="PART", help=share)
+    duration = "of a deadline, a hold or a window, such as 12h (default: as it was)"
+    limit.add_argument("--max-duration", type=numbers.duration_s, metavar="TIME", help=duration)
+    limit.add_argument("--clear", action="store_true", help="lift the limits that are not given")
 
 
 def run(args: argparse.Namespace) -> int:
@@ -42,6 +52,11 @@ def run(args: argparse.Namespace) -> int:
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
         announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight))
+    elif args.action == "limit":
+        given = {"max_share": args.max_share, "max_duration_s": args.max_duration}
+        if not (given := {name: at for name, at in given.items() if at or args.clear}):
+            raise CommandError("give --max-share, --max-duration or --clear")
+        announce(layout, changes.limit_application(layout, args.name, given))
     else:
         edit = changes.renew_application if args.action == "renew" else changes.remove_application
         digests = revocation.tokens_of(layout, args.name, args.nodes)
@@ -54,8 +69,8 @@ def _listing(network: Network) -> list[str]:
     for name, node in sorted(network.nodes.items()):
         for app, entry in node.applications.items():
             places.setdefault((app, entry.weight), []).append(name)
-    rows = [
-        [app, numbers.plain(weight), "(all)" if len(at) == len(network.nodes) else " ".join(at)]
-        for (app, weight), at in sorted(places.items())
-    ]
-    return columns(("APPLICATION", "WEIGHT", "NODES"), rows)
+    rows = []
+    for (app, weight), at in sorted(places.items()):
+        nodes = "(all)" if len(at) == len(network.nodes) else " ".join(at)
+        rows.append([app, numbers.plain(weight), nodes, str(network.limits.get(app, ""))])
+    return columns(("APPLICATION", "WEIGHT", "NODES", "LIMITS" * bool(network.limits)), rows)

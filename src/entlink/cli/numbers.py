@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
@@ -9,6 +10,7 @@ from typing import TypeVar
 Number = TypeVar("Number", int, float)
 
 SHORTEST_S = 0.05
+_UNITS_S = {"ms": 0.001, "s": 1, "min": 60, "m": 60, "h": 3600, "d": 86_400}
 
 
 def _checked(
@@ -31,6 +33,12 @@ share = _checked(float, lambda x: 0 < x <= 1, "above 0 and at most 1")
 seconds = _checked(
     float, lambda x: SHORTEST_S <= x < math.inf, f"a number of seconds, {SHORTEST_S} or more"
 )
+
+
+def duration_s(text: str) -> float:
+    if (form := re.fullmatch(r"(\d{1,9}(?:\.\d+)?) ?([a-z]+)", text)) and form[2] in _UNITS_S:
+        return positive(form[1]) * _UNITS_S[form[2]]
+    raise argparse.ArgumentTypeError(f"{text!r} is no length of time such as 90s, 15min, 2h or 7d")
 
 
 def plain(value: float | None) -> str:

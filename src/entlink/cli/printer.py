@@ -46,7 +46,7 @@ class Printer:
         verdict = f"refused: {label(reason, cause)}" if reason else "would be admitted"
         lines = [f"{verdict}, with a chance of {quote.chance:.4g}"]
         if reason:
-            lines[0] += f": {meaning(reason, cause)}"
+            lines[0] += f": {meaning(reason, cause, quote.limit)}"
         if quote.retry_after_ms is not None:
             lines.append(f"  try again in {in_words(round(quote.retry_after_ms))}")
         for offer in quote.counter_offers:

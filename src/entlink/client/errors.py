@@ -88,6 +88,7 @@ class Refused(EntlinkError):
 
     def __str__(self) -> str:
         cause = f"cause: {self.quote.cause}, " if self.quote.cause else ""
+        cause = f"the operator's limit: {self.quote.limit}, " if self.quote.limit else cause
         reason = f"{self.reason} on the link to {self.peer}" if self.peer else self.reason
         return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g})"
 

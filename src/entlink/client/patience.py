@@ -111,7 +111,8 @@ class Patience:
                         retry_ms = _RECEIVERS_RETRY_MS
                     if retry_ms is None:
                         has_waited = line.refusal is not _LONG_LINE
-                        if has_waited and refusal.reason in _FOR_WANT_OF_TIME:
+                        is_late = refusal.reason in _FOR_WANT_OF_TIME and not refusal.quote.limit
+                        if has_waited and is_late:
                             break
                         raise
                     line.refusal = refusal

@@ -1,6 +1,6 @@
 """Why an order was refused or failed, as a short label and as words that can follow "because"."""
 
-from entlink.model.orders import Cause, Reason
+from entlink.model.orders import Cause, LimitName, Reason
 
 _REASONS = {
     Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
@@ -41,11 +41,15 @@ _CAUSES = {
     Cause.SHARE: "the link was contended, and other applications had had less of it",
     Cause.RESERVE: "it would have taken the part of the link that is kept for newcomers",
 }
+_LIMITS = {
+    "max_share": "the operator's `max_share` lets the link promise this application no more",
+    "max_duration": "it would have lasted longer than the operator's `max_duration` allows",
+}
 
 
 def label(reason: Reason | None, cause: Cause | None) -> str:
     return f"{reason}/{cause}" if cause else str(reason)
 
 
-def meaning(reason: Reason, cause: Cause | None) -> str:
-    return _CAUSES[cause] if cause else _REASONS[reason]
+def meaning(reason: Reason, cause: Cause | None, limit: LimitName | None = None) -> str:
+    return _LIMITS[limit] if limit else _CAUSES[cause] if cause else _REASONS[reason]

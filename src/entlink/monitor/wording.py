@@ -51,7 +51,8 @@ def _request(story: Explanation) -> Iterable[str]:
 
 def _fate(story: Explanation) -> Iterable[str]:
     status = story.status
-    because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
+    limit = status.refusal.limit if status and status.refusal else None
+    because = f" because {meaning(story.reason, story.cause, limit)}" if story.reason else ""
     if isinstance(row := story.recorded, OrderRow):
         yield from _fate_of_row(row, because)
     elif status and status.terms and status.terms.periods and story.outcome in _PERIODIC:

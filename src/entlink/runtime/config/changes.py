@@ -35,6 +35,7 @@ from entlink.runtime.config.network import (
     OPERATOR,
     PROCESSOR_PREFIX,
     STATION_PREFIX,
+    LimitsEntry,
     LinkEntry,
     Network,
     check_network,
@@ -213,6 +214,16 @@ def add_application(
         return _save(layout, network, left)
 
 
+def limit_application(layout: Layout, app: str, limits: Mapping[str, float | None]) -> list[str]:
+    """Set or lift these fields of its `LimitsEntry`."""
+    with _editing(layout) as (network, left):
+        network.nodes_with(app)
+        entry = msgspec.structs.replace(network.limits.pop(app, LimitsEntry()), **limits)
+        if entry != LimitsEntry():
+            network.limits[app] = entry
+        return _save(layout, network, left)
+
+
 def renew_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
     """Replace its tokens at `nodes`, or wherever it is. It keeps its orders."""
     with _editing(layout) as (network, left):
@@ -232,6 +243,8 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
             had = network.node(node).applications.pop(app, None)
             if not had and (node, app) not in left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
+        if all(app not in node.applications for node in network.nodes.values()):
+            network.limits.pop(app, None)
         return _save(layout, network, left)
 
 

@@ -152,7 +152,10 @@ def node_config(
         links.append(end)
     applications = {
         app: ApplicationConfig(
-            _required(name, keyring.token_digests, app), entry.weight, entry.operator
+            _required(name, keyring.token_digests, app),
+            entry.weight,
+            entry.operator,
+            limits=network.limits[app].limits if app in network.limits else None,
         )
         for app, entry in network.node(name).applications.items()
     }

@@ -1,5 +1,6 @@
 """A network: what runs where. It holds no secrets, and every machine has a copy."""
 
+import math
 import os
 import re
 from collections.abc import Callable, Iterable
@@ -12,8 +13,10 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.incarnations import Incarnation
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
+from entlink.model.orders import Limits
 from entlink.model.physics import Calibration
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
+from entlink.model.time import in_words
 from entlink.policy import policies
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import (
@@ -48,6 +51,20 @@ class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
     operator: bool = False
     since: Count = 0
     """With take-over, it is the version of the file that gave the application its token."""
+
+
+class LimitsEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    max_share: Annotated[float, Meta(gt=0, le=1)] | None = None
+    max_duration_s: Annotated[float, Meta(gt=0, le=1e15)] | None = None
+
+    def __str__(self) -> str:
+        share = self.max_share and f"share {self.max_share:g}"
+        duration = self.max_duration_s and f"duration {in_words(1000 * self.max_duration_s)}"
+        return ", ".join(each for each in (share, duration) if each)
+
+    @property
+    def limits(self) -> Limits:
+        return Limits(self.max_share or 1.0, 1000 * (self.max_duration_s or math.inf))
 
 
 class PartEntry(Endpoint, kw_only=True, omit_defaults=True):
@@ -165,6 +182,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     tickets: bool | UnsetType = UNSET
     """They are on unless this is false. Unset, it leaves an earlier release's file as it was."""
+    limits: dict[str, LimitsEntry] = {}  # noqa: RUF012
+    """By application. They hold at every node that it has, or gets later."""
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
     removals: dict[str, Count] = {}  # noqa: RUF012

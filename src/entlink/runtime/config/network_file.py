@@ -31,7 +31,7 @@ _SUCCESSORS = {"share": "entlink"}
 """Of the policies that an earlier release may have written, and that are gone."""
 _LEFT_OUT_IF_EMPTY = (
     *("devices", "processors", "recorders", "id", "removals", "drains", "incarnations"),
-    *("retired_keys", "secret_marks"),
+    *("retired_keys", "secret_marks", "limits"),
 )
 
 

@@ -1,0 +1,51 @@
+"""Cancel any application's order, as the operator. Either of its nodes will do.
+
+Exit status: 0 if the order can no longer be fulfilled; 1 if it has been, or may have been, or if
+nobody that answered knows it.
+"""
+
+import argparse
+import asyncio
+
+from entlink.cli.asking import add_network_options
+from entlink.cli.errors import CommandError
+from entlink.cli.options import layout_of
+from entlink.monitor.probe import NoAnswer, NodeProbe, ask
+from entlink.monitor.story import Explanation, investigate
+from entlink.monitor.wording import tell
+from entlink.runtime.config.layout import Layout
+
+_OPEN = "running", "undecided"
+_LOOKS, _LOOK_AGAIN_S = 20, 0.05
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("order", metavar="NODE/APP/ID", help="the order's name")
+    add_network_options(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    story = asyncio.run(_cancel(layout_of(args), args.order, args.timeout))
+    print(tell(story))
+    if story.outcome in _OPEN:
+        print("\nBoth nodes have stopped it. Its outcome follows from its holder's verdict.")
+    return int(story.outcome not in (*_OPEN, "failed", "refused"))
+
+
+async def _cancel(layout: Layout, order: str, timeout_s: float) -> Explanation:
+    """Returns how it has ended, which takes the nodes a moment to record."""
+
+    async def cancel(probe: NodeProbe) -> object:
+        return await probe.ask(lambda client: client.cancel(order))
+
+    story = await investigate(layout, order, timeout_s)
+    if story.outcome not in _OPEN:
+        return story
+    node = next(end.node for end in story.ends if end.status and end.status.terms)
+    if isinstance(answer := await ask(layout, node, cancel, timeout_s), NoAnswer):
+        raise CommandError(f"{order} may not be cancelled for good yet: {answer.why}")
+    for _ in range(_LOOKS):
+        if (story := await investigate(layout, order, timeout_s)).outcome not in _OPEN:
+            break
+        await asyncio.sleep(_LOOK_AGAIN_S)
+    return story
