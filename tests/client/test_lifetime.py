@@ -370,6 +370,23 @@ def test_a_crowd_redials_a_dead_node_in_turn(node, monkeypatch):
     assert 450 <= sum(1 <= at < 2 for at in dials) <= 550
 
 
+def test_a_crowd_has_only_a_few_redials_under_way_at_a_slow_node(node, monkeypatch):
+    async def refuse_slowly(_):
+        dials.append(asyncio.get_running_loop().time())
+        await asyncio.sleep(0.1)
+        raise ConnectionRefusedError
+
+    async def main():
+        crowd = [AsyncClient(node.credential(), timeout_s=3).connect() for _ in range(300)]
+        await asyncio.gather(*crowd, return_exceptions=True)
+
+    dials = []
+    monkeypatch.setattr(dialling, "connect", refuse_slowly)
+    with asyncio.Runner(loop_factory=SkippingLoop) as runner:
+        runner.run(main())
+    assert 9 <= sum(1 <= at < 2 for at in dials) / dialling.DIALS_AT_ONCE <= 10.5
+
+
 def test_closing_has_one_time_limit(node):
     async def main():
         loop = asyncio.get_running_loop()

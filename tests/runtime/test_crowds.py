@@ -7,13 +7,20 @@ import pytest
 
 from entlink.model.time import NEVER
 from entlink.runtime.config.addresses import LOOPBACK
+from entlink.runtime.io import listener
 from tests.runtime.test_listener import secure_rig  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("closed_sockets")
 
 
-def test_the_newest_handshake_is_begun_and_finished_before_the_others(secure_rig):  # noqa: F811
-    rig, certificate = secure_rig
+@pytest.mark.parametrize("is_long", [True, False])
+def test_the_oldest_handshake_goes_first_but_in_a_long_queue_the_newest(
+    secure_rig,  # noqa: F811
+    monkeypatch,
+    is_long,
+):
+    monkeypatch.setattr(listener, "LONG_QUEUE", 10 if is_long else 11)
+    (rig, certificate), clients = secure_rig, []
     context, strangers = ssl.create_default_context(cadata=certificate), rig.listener._strangers
     strangers.allowance.ready_at = NEVER
     for waiting in range(1, 11):
@@ -22,6 +29,8 @@ def test_the_newest_handshake_is_begun_and_finished_before_the_others(secure_rig
         with contextlib.suppress(ssl.SSLWantReadError):
             rig.stack.enter_context(client).do_handshake()
         rig.until(lambda waiting=waiting: len(strangers.queue) == waiting)
+        clients.append((client, number))
+    client, number = clients[-1 if is_long else 0]
 
     def allow_one_read():
         turns = iter([True])

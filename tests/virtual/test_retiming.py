@@ -165,5 +165,6 @@ def test_a_crowd_of_slow_clients_is_pinged_a_few_at_a_time(apps, monkeypatch):
         crowd[0].send("pong")  # which gives the node a turn
         cluster.run(0.2)
     cluster.run(10)
-    assert len({each.client for _, each in pinged}) >= len(crowd)
+    count = len({each.client for _, each in pinged})
+    assert 55 <= count <= 75 if apps == 1 else count >= len(crowd)  # One application is sampled.
     assert max(Counter(at // (10 * MS) for at, _ in pinged).values()) <= 90

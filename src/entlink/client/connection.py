@@ -247,20 +247,21 @@ class Connection:
                         break
             except Exception as error:
                 self._trouble = str(error)
-            now = self._loop.time()
-            await asyncio.sleep(resolver.redials.book(max(dialled_s + pause_s, now)) - now)
+            await resolver.redials.await_turn(dialled_s + pause_s)
             self._reload_credential()
 
     async def _stay_connected(
         self, resolver: dialling.BackgroundResolver, address: dialling.Address
     ) -> bool:
         """Until the connection is lost. Returns whether there was one."""
-        line = None
+        line, under_way = None, resolver.redials.under_way
         try:
+            under_way[self] = self._loop.time() + DIAL_TIMEOUT_S
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 line = Line(await dialling.connect(address), self._lock)
                 if self._tls:
                     await line.secure(self._tls, resolver.host)
+            del under_way[self]
             resolver.last_reached = address
             self._use(line)
             await line.serve(self._read)
@@ -275,6 +276,7 @@ class Connection:
                 self.write_from_thread()
             raise
         finally:
+            under_way.pop(self, None)
             if line:
                 line.close()
                 if self._line is line:

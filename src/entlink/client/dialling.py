@@ -14,8 +14,8 @@ from weakref import WeakSet, WeakValueDictionary
 from entlink.client.errors import CredentialError
 
 LOOK_UP_EVERY_S = 1.0
-REDIAL_GAP_S = 0.002
-"""Between any two redials of one node from this process."""
+REDIAL_GAP_S, DIALS_AT_ONCE = 0.002, 4
+"""They bound this process's redials of one node."""
 SILENT_HOST_S = 5
 """After this long the kernel probes a remote node, whose machine may be gone."""
 
@@ -26,15 +26,24 @@ class Address(NamedTuple):
 
 
 class Redials:
-    """Takes a crowd of clients in turn, or redialling would leave none the time for a deadline."""
+    """Takes a crowd of clients in turn, or redialling would leave none the time for a deadline.
+
+    Only a few dial at once, or the node would answer greetings whose clients had given up.
+    """
 
     def __init__(self) -> None:
+        self.under_way: dict[object, float] = {}
+        """When each dial will have timed out."""
         self._free_at = 0.0  # Threads that race for it only share a turn.
 
-    def book(self, earliest_s: float) -> float:
-        turn_s = max(earliest_s, self._free_at)
-        self._free_at = turn_s + REDIAL_GAP_S
-        return turn_s
+    async def await_turn(self, earliest_s: float) -> None:
+        now_s = asyncio.get_running_loop().time
+        while True:
+            turn_s = max(earliest_s, self._free_at, now_s())
+            self._free_at = turn_s + REDIAL_GAP_S
+            await asyncio.sleep(turn_s - now_s())
+            if sum(at > now_s() for at in list(self.under_way.values())) < DIALS_AT_ONCE:
+                return
 
 
 _redials = WeakValueDictionary[tuple[str, int], Redials]()

@@ -23,14 +23,14 @@ from entlink.client.timer import start_chore
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
-KNOCK_EVERY_S = 0.5
-_KNOCKS_WHILE_AWAY = 12
+KNOCK_EVERY_S = 0.2
+_KNOCKS_WHILE_AWAY = 5
 """It knocks so many times as often while it has no connection."""
 ANSWER_WITHIN_S = 3.0
 REACH_WITHIN_S, LOOK_FOR_S = 0.25, 1.0
 """A new client waits so long to reach its node's other host, and then for a welcome there."""
 _MAX_WELCOME_BYTES = 2048
-_CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = 0.25, 0.005, 5.0
+_CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = KNOCK_EVERY_S, 0.005, 5.0
 
 
 class _Street:

@@ -23,6 +23,8 @@ _FIRST_PAUSE_NS, _LONGEST_DISTRUST_NS = 100 * MS, 1700 * MS
 _LAST_OPENING_PAUSE_NS = 2 * SECOND
 _PING_GAP_NS, _PINGS_AT_ONCE = MS, 8
 """Pings that can wait leave this far apart, after a first few, so that a crowd stalls nobody."""
+_SAMPLED, _GOLDEN_RATIO = 64, 0.6180339887
+"""A lag is the whole application's, so only about so many of its connections are pinged again."""
 _LEAST_NS = 100 * US
 _MISSED_BY = 3
 """A missed hand-over shows only that it would have taken longer than it had."""
@@ -145,7 +147,7 @@ class Lags:
             pause_ns = _LAST_OPENING_PAUSE_NS if state.last_ns else _FIRST_PAUSE_NS
             connections = self._connections.get(app, {}).values()
             first = nlargest(at_once, connections, key=attrgetter("heard_at"))
-            for connection in connections:
+            for connection in dict.fromkeys([*first, *filter(self._is_sampled, connections)]):
                 pinging = self._pinging.setdefault(connection, _Pinging())
                 pinging.pause_ns, pinging.best_ns = pause_ns, NEVER
                 if connection in first:
@@ -166,7 +168,8 @@ class Lags:
         if self.shared:
             self.shared.ponged(connection, believed_ns, not pinging.pause_ns, now)
         pinging.sent_at = None
-        if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
+        is_done = round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS
+        if is_done or not self._is_sampled(connection):
             del self._pinging[connection]
         else:
             self._book(connection, pinging, now + pinging.pause_ns, now)
@@ -189,6 +192,10 @@ class Lags:
                 self._ping(connection, pinging, now)
                 left -= 1
         self.wake_at = max(due[0][0], now + _PING_GAP_NS * (not left)) if due else NEVER
+
+    def _is_sampled(self, connection: ClientConnection) -> bool:
+        count = len(self._connections.get(connection.app, ()))
+        return count * (connection.number * _GOLDEN_RATIO % 1) < _SAMPLED
 
     def _ping(self, connection: ClientConnection, pinging: _Pinging, now: int) -> None:
         pinging.sent_at, pinging.next_at = now, NEVER

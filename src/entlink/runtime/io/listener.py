@@ -41,8 +41,10 @@ TURN_NS = 500 * US
 """A party's turn ends after so many reads, or with the step that takes it past this time."""
 GREETING_READS = 4
 """Enough for a TLS handshake and a `hello`."""
-MAX_HANDSHAKE_THREADS = 3
+MAX_HANDSHAKE_THREADS = 8
 """Answering a TLS greeting takes up to 3 ms. The threads get at most half of the CPUs."""
+LONG_QUEUE = 256
+"""Behind so many handshakes, the oldest client is about to give up, so the newest goes first."""
 MAX_UNSENT_BYTES = 16 << 20
 MAX_UNSENT_BYTES_IN_ALL = 128 << 20
 LINGER_NS = SECOND
@@ -121,9 +123,8 @@ class _Connection:
 
 
 def _next_in(party: _Party) -> _Connection:
-    """The newest handshake goes first. In a crowd, the oldest client is always about to give up."""
     first = next(iter(party.queue))
-    if not first.awaits_handshake:
+    if not first.awaits_handshake or len(party.queue) < LONG_QUEUE:
         return first
     return next(each for each in reversed(party.queue) if each.awaits_handshake)
 

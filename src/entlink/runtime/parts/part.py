@@ -32,8 +32,8 @@ from entlink.runtime.parts.control import FaultSchedule, PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, Desk, DeskAnswer, Question
 from entlink.system.paths import exists
 
-GC_THRESHOLD = 5_000
-"""Net allocations between young collections: rare, yet each far below a millisecond."""
+GC_THRESHOLDS = 5_000, 0, 100
+"""Young collections are rare. The middle generation is kept as small, or it would take 30 ms."""
 RECORDER_GC_THRESHOLD = 200_000
 """No order waits for a recorder, and a commit's rows should be gone before a collection."""
 GC_EVERY_NS = 60 * SECOND
@@ -188,7 +188,7 @@ class _Part:
         gc.freeze()
         heap.give_back()
         is_recorder = self._name.startswith(RECORDER_PREFIX)
-        gc.set_threshold(RECORDER_GC_THRESHOLD if is_recorder else GC_THRESHOLD)
+        gc.set_threshold(*[RECORDER_GC_THRESHOLD] if is_recorder else GC_THRESHOLDS)
         log.info("started", extra={"pid": os.getpid()})
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
