@@ -4,6 +4,7 @@ Only this module uses the client library, and only once a request is made. No no
 """
 
 import json
+import math
 import ssl
 import sys
 import time
@@ -30,6 +31,8 @@ _NO_CHECK_TIME = 0x200000
 """OpenSSL's flag. A host's clock may be wrong, so dates do not count under a given authority."""
 _BATCH_KEYS, _BATCH_BYTES = 64, 512 << 10
 """By default, etcd takes 128 operations and 1.5 MiB in one request."""
+_RESTORE_TAKES_S = 1.0
+"""After a longer gap between two answers, etcd may have gone back and passed the same revision."""
 _REFUSALS = {
     "database space exceeded": "is full: compact and defragment it, and disarm its alarm NOSPACE",
     "request is too large": "takes too small requests: give `--max-request-bytes` its default",
@@ -67,7 +70,7 @@ class Etcd:
     def __init__(self, layout: Layout, urls: Iterable[str], timeout_s: float) -> None:
         self._members = [(url, _client(layout, url, timeout_s)) for url in urls]
         self._user_file = layout.etcd_user
-        self._seen: dict[str, list[dict[str, str]]] = {}
+        self._seen: dict[str, tuple[float, int, dict[str, dict[str, str]]]] = {}
 
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
@@ -89,16 +92,23 @@ class Etcd:
     def get_all(self, prefix: str) -> dict[str, tuple[bytes, int]]:
         """The values of one moment, each with its lease or 0, by the rest of their keys.
 
-        Every host keeps asking for these, so it first asks only for the newest that it has seen and
-        any later ones. If those and the number of all are the same, nothing has changed.
+        Every host keeps asking for these, and among many hosts some have nearly always changed.
+        So it asks only for the later ones, unless their number shows that a key has gone.
         """
-        if rows := self._seen.get(prefix):
-            last = max(int(row["mod_revision"]) for row in rows)
-            news = self._post("/kv/range", **_range(prefix), min_mod_revision=last)
-            newest = [row for row in rows if int(row["mod_revision"]) == last]
-            if (news.get("kvs"), int(news.get("count", 0))) != (newest, len(rows)):
-                rows = None
-        rows = self._seen[prefix] = rows or self._post("/kv/range", **_range(prefix)).get("kvs", [])
+        at_s, revision, known = self._seen.pop(prefix, (-math.inf, 0, {}))
+        request, now_s = _range(prefix), time.monotonic()
+        if now_s > at_s + _RESTORE_TAKES_S:
+            revision, known = 0, {}
+        answer = self._post("/kv/range", **request, min_mod_revision=revision + 1)
+        known |= {row["key"]: row for row in answer.get("kvs", ())}
+        if (
+            int(answer.get("count", 0)) != len(known)
+            or int(answer["header"]["revision"]) < revision
+        ):
+            answer = self._post("/kv/range", **request)
+            known = {row["key"]: row for row in answer.get("kvs", ())}
+        self._seen[prefix] = now_s, int(answer["header"]["revision"]), known
+        rows = known.values()
         return {
             _name(row, prefix): (b64decode(row.get("value", "")), int(row.get("lease", 0)))
             for row in rows

@@ -11,7 +11,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.departure import credential
 from entlink.wire.client_messages import Report
 
-_ANSWER_WITHIN_S = 5.0
+ANSWER_WITHIN_S = 5.0
 
 Request = Callable[[AsyncClient], Awaitable[object]]
 
@@ -30,7 +30,7 @@ def inspect(
     async def ask(node: str) -> None:
         with suppress(EntlinkError):
             here = credential(layout, node, network.nodes[node])
-            async with AsyncClient(here, timeout_s=_ANSWER_WITHIN_S) as client:
+            async with AsyncClient(here, timeout_s=ANSWER_WITHIN_S) as client:
                 if first:
                     await first(client)
                 heard(await client.inspect(fresh=fresh))

@@ -72,15 +72,6 @@ def _lacks_more(report: HostReport, present: HostReport | None, part: str) -> bo
     return report.awaits.get(part, 0) < present.awaits.get(part, present.revision.number + 1)
 
 
-def links_at_stake(network: Network, lapsed: set[str]) -> list[str]:
-    parts = network.parts
-    return [
-        name
-        for name, link in network.links.items()
-        if any(parts[part].host in lapsed for part in (*ends_of(name), link.station))
-    ]
-
-
 def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
     """What keeps each part of a lapsed host from being taken over, or None if nothing does."""
     lapsed, reports = lapsed_hosts(network, notices), current_reports(network, notices)

@@ -25,6 +25,7 @@ from entlink.runtime.parts.control import WardenOptions
 from entlink.runtime.takeover import recall, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
+from entlink.runtime.takeover.lease import Lease
 from entlink.runtime.takeover.moves import Moves
 from entlink.runtime.takeover.probes import LOST_AFTER_S, SUSPECT_AFTER_S, Probes
 from entlink.runtime.takeover.returns import Returns
@@ -37,9 +38,10 @@ from entlink.wire import header
 POLL_S = 0.25
 GATHER_FOR_S = 0.7
 """A standby waits this long for all hosts' reports, so that one version moves all the parts."""
+TURN_S = 0.2
+"""Two standbys try to add that version at once, and twice as many join after each such time."""
 SHORTEST_LEASE_S = 2
 """A host with a longer lease may also be silent for that much longer."""
-RENEWALS_A_LEASE = 5
 _TRUST_FILES = "If its folder has not been restored, run `entlink takeover trust-files` there"
 
 log = logging.getLogger(__name__)
@@ -73,16 +75,16 @@ class Warden:
         self._probes = Probes(own, keys, self._cuts.hides, self._wake)
         self._aim_probes()  # It answers before etcd's library is loaded, which takes long.
         self._board = self._new_board()
-        self._witnesses = Witnesses(layout, self._network, host, set(), self._wake)
+        self._witnesses = Witnesses(layout, host, self._wake)
         self._returns = Returns(layout, host)
         self._moves = Moves(layout, host, self._custody)
         self._upgrades = Upgrades(layout, host)
         self._room = Room(layout, host, self._custody.version)
         self._timers = Timers()
         self._marks = application_ids.unlisted_marks(layout, self._network)
-        self._lease = 0
-        self._lapsed: set[str] = set()
-        self._renewed_at_s = self._lapsed_at_s = 0.0
+        self._lease = Lease(self._new_board(), partial(self._cuts.hides, LOOPBACK))
+        self._lapsed: dict[str, float] = {}
+        """Since when each host has lacked a lease that counts, and been silent to some host."""
         self._fetched: Revision | None = None
         self._trouble = ""
 
@@ -186,13 +188,13 @@ class Warden:
         with suppress(NetworkError):  # The file is being copied.
             if (keys := HostsKeys.load(self._layout, self._network)) != self._probes.keys:
                 self._board.keys = self._probes.keys = keys
-                self._lease = 0
+                self._lease.id = 0
 
     def _adopt(self, version: Version) -> None:
         self._custody.adopt(version)
         self._aim_probes()
         if version.network.takeover != self._board.settings:
-            self._board, self._lease = self._new_board(), 0
+            self._board, self._lease.board, self._lease.id = self._new_board(), self._new_board(), 0
 
     def _new_board(self) -> Board:
         """A member that hangs must leave the time to renew the lease at another."""
@@ -202,16 +204,14 @@ class Warden:
     # This host
 
     def _show_life(self, notices: Notices) -> None:
-        board, report, now_s = self._board, self._report(notices), time.monotonic()
-        has_lease = bool(self._lease) and self._host in notices.leased
-        if has_lease and now_s >= self._renewed_at_s + board.settings.lease_s / RENEWALS_A_LEASE:
-            has_lease, self._renewed_at_s = board.renew(self._lease), now_s
-        if not has_lease:
-            if self._lease:
+        lease, report = self._lease, self._report(notices)
+        lease.keep()
+        if not (lease.id and self._host in notices.leased):
+            if lease.id:
                 log.warning("its lease had lapsed")
-            self._lease, self._renewed_at_s = board.take_lease(self._host, report), now_s
+            lease.id = self._board.take_lease(self._host, report)
         elif notices.reports.get(self._host) != report:
-            board.report(self._host, report)
+            self._board.report(self._host, report)
 
     def _report(self, notices: Notices) -> HostReport:
         custody, witnesses = self._custody, self._witnesses
@@ -227,9 +227,9 @@ class Warden:
             disk_trouble=self._room.trouble,
             holds=custody.holds(),
             incarnations=custody.incarnations(),
-            missing=missing if witnesses.have_all_answered else [],
+            missing=witnesses.answered(),
             silent=[host for host in missing if self._probes.silence_s(host) >= SUSPECT_AFTER_S],
-            whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole),
+            whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole()),
             removal_marks=self._marks,
             trial=self._upgrades.trial,
             trouble=self._trouble,
@@ -245,19 +245,18 @@ class Warden:
     # Other hosts
 
     def _watch_lapses(self, notices: Notices) -> None:
-        network, known = self._network, self._witnesses
-        lapsed = rules.lapsed_hosts(network, notices) - {self._host}
+        """A host that answers everyone keeps its parts, so a lapse alone starts no inquiry."""
+        lapsed = rules.lapsed_hosts(self._network, notices) - {self._host}
         lapsed -= {host for host in lapsed if self._rest_if_stopped(host)}
-        if new := (lapsed - self._lapsed) & notices.reports.keys():
-            log.warning("%s seems lost", ", ".join(sorted(new)))
-            self._lapsed_at_s = time.monotonic()
-        self._lapsed = lapsed
         heard = notices.leased & self._probes.heard.keys()  # A firewall may hide any other.
-        missing = lapsed | {at for at in heard if self._is_silent(at, SUSPECT_AFTER_S, notices)}
-        self._end_long_leases(notices, missing)
-        if (missing, network.revision) != (known.missing, known.revision):
-            self._witnesses = Witnesses(self._layout, network, self._host, missing, self._wake)
-        self._witnesses.ask_if_due()
+        silent = {at for at in lapsed | heard if self._is_silent(at, SUSPECT_AFTER_S, notices)}
+        others = (notices.leased & notices.reports.keys()) - {self._host}
+        lapsed &= silent.union(*(notices.reports[host].silent for host in others))
+        if new := (lapsed - self._lapsed.keys()) & notices.reports.keys():
+            log.warning("%s seems lost", ", ".join(sorted(new)))
+        self._lapsed = {host: self._lapsed.get(host, time.monotonic()) for host in lapsed}
+        self._end_long_leases(notices, silent)
+        self._witnesses.ask_about(self._network, lapsed | silent)
 
     def _is_silent(self, host: str, for_s: float, notices: Notices) -> bool:
         patience = self._board.settings.lease_s / SHORTEST_LEASE_S if host in notices.leased else 1
@@ -284,14 +283,17 @@ class Warden:
         The reports may be old, so its own probes have the last word.
         """
         network = self._network
-        if not self._lapsed or self._awaits_reports(notices):
+        if not self._lapsed:
             return
         parts = network.parts
         taken = [name for name, why in rules.obstacles(network, notices).items() if why is None]
         taken = [n for n in taken if self._probes.silence_s(parts[n].host) >= SUSPECT_AFTER_S]
         lost = sorted({parts[name].host for name in taken})
-        is_due = all(self._is_silent(host, LOST_AFTER_S, notices) for host in lost)
-        if is_due and any(parts[name].standby == self._host for name in taken):
+        standbys = sorted({parts[name].standby for name in taken})
+        if self._host not in standbys or self._awaits_reports(lost, notices):
+            return
+        after_s = LOST_AFTER_S + TURN_S * max(standbys.index(self._host).bit_length() - 1, 0)
+        if all(self._is_silent(host, after_s, notices) for host in lost):
             version = Version.of(rules.after_take_over(network, notices, taken))
             leased = notices.leased.intersection(lost)
             if self._board.append(version, notices.head, lost=lost, leased=leased, taken=taken):
@@ -300,10 +302,10 @@ class Warden:
                     "takes %d parts from %s: %s", len(taken), ", ".join(lost), " ".join(taken)
                 )
 
-    def _awaits_reports(self, notices: Notices) -> bool:
+    def _awaits_reports(self, lost: list[str], notices: Notices) -> bool:
         reports = rules.current_reports(self._network, notices).values()
-        is_early = time.monotonic() < self._lapsed_at_s + GATHER_FOR_S
-        return is_early and not all(self._lapsed <= {*r.missing} for r in reports)
+        early = {at for at in lost if time.monotonic() < self._lapsed.get(at, 0) + GATHER_FOR_S}
+        return not all(early <= {*report.missing} for report in reports)
 
     def _send_back(self, notices: Notices) -> None:
         network = self._network
