@@ -1,6 +1,7 @@
-"""Copy the files that one host needs: the network file, and its own secrets and credentials.
+"""Copy the files that a host needs: the network file, and its own secrets and credentials.
 
 entlink export 10.0.0.2 out/10.0.0.2 && rsync -a out/10.0.0.2/ 10.0.0.2:/var/lib/entlink/
+entlink export --all out
 """
 
 import argparse
@@ -8,23 +9,30 @@ from pathlib import Path
 
 from entlink.cli.options import add_directory, layout_of
 from entlink.runtime.config import files
-from entlink.runtime.config.export import export_host
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.export import export_hosts
+from entlink.runtime.config.incarnations import former_hosts
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.parts import locks
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("host", help="as the network file writes it")
+    which = parser.add_mutually_exclusive_group(required=True)
+    which.add_argument("host", nargs="?", help="as the network file writes it")
+    which.add_argument("--all", action="store_true", help="write OUT/HOST for every host")
     parser.add_argument("out", type=Path, help="the folder to write")
     add_directory(parser)
 
 
 def run(args: argparse.Namespace) -> int:
-    """Prints the host's parts, one a line."""
-    exported = export_host(layout := layout_of(args), args.host, args.out)
-    parts = load_network(exported).parts_on(args.host)
+    """Prints the host's parts, or the hosts' folders, one a line."""
+    layout, directories = layout_of(args), {args.host: args.out}
+    if args.all:
+        network = peek_network(layout)
+        hosts = *network.parts_by_holder(), *former_hosts(layout, network)
+        directories = {host: args.out / host for host in hosts}
+    parts = export_hosts(layout, directories).parts_on(args.host)
     if not locks.running(layout):  # They will run from the export, where their holds will be too.
         files.remove(map(layout.last_host, parts))
-    for part in parts:
-        print(part)
+    for line in directories.values() if args.all else parts:
+        print(line)
     return 0

@@ -17,7 +17,7 @@ from entlink.cli.reload import announce
 from entlink.model.physics import Calibration
 from entlink.monitor.columns import columns
 from entlink.runtime.config import changes
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import peek_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -35,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
     if args.action == "list":
-        links = load_network(layout).links
+        links = peek_network(layout).links
         shown = None if any(link.calibration.best_fidelity for link in links.values()) else -1
         rows = [
             [name, link.station, *map(numbers.plain, astuple(link.calibration)[:shown])]
@@ -45,7 +45,7 @@ def run(args: argparse.Namespace) -> int:
         print(*columns([name.upper() for name in headings], rows), sep="\n")
     elif args.action == "add":
         announce(layout, changes.add_links(layout, read_calibrations(args.links), args.host))
-        warn_of_exposed_links(load_network(layout))
+        warn_of_exposed_links(peek_network(layout))
     else:
         announce(layout, changes.remove_link(layout, args.link))
     return 0

@@ -20,7 +20,7 @@ from entlink.runtime.config import changes, publishing, upkeep
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import DeskAnswer, Question
@@ -45,7 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     is_running = reload_here(layout := layout_of(args), args.timeout)
-    if publishing.is_draft(layout, load_network(layout)):
+    if publishing.is_draft(layout, peek_network(layout)):
         announce(layout, [])
     elif not is_running:
         raise CommandError(f"no process of {args.dir} runs on this machine")
@@ -55,7 +55,7 @@ def run(args: argparse.Namespace) -> int:
 def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     """Whether any process runs here. One part's trouble keeps no other from reloading."""
     linux.raise_open_file_limit()
-    network, problems = load_network(layout), []
+    network, problems = peek_network(layout), []
     running, moved = locks.running(layout), []
     try:
         moved = changes.follow_addresses(layout)
@@ -144,7 +144,7 @@ def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -
     if changed:
         parts = ", ".join(changed) if len(changed) <= MAX_NAMED else f"{len(changed)} parts"
         print(f"The secrets of {parts} changed.")
-    if (network := load_network(layout)).takeover:
+    if (network := peek_network(layout)).takeover:
         _await_hosts(layout, network, excused)
     else:
         print("Export the files to each other machine, and run `entlink reload` there.")

@@ -13,7 +13,7 @@ from entlink.runtime.config import publishing
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError, first_of
 
@@ -29,7 +29,7 @@ Digests = Mapping[str, Sequence[bytes]]
 def tokens_of(layout: Layout, app: str, nodes: Iterable[str]) -> Digests:
     """None if a name is wrong, which the edit will say."""
     with suppress(NetworkError):
-        keyrings = readable_keyrings(layout, load_network(layout).nodes_with(app, nodes))
+        keyrings = readable_keyrings(layout, peek_network(layout).nodes_with(app, nodes))
         return {node: each.token_digests.get(app, ()) for node, each in keyrings.items()}
     return {}
 
@@ -41,12 +41,12 @@ def revoke(
 
     If it revokes `only_tokens`, the nodes hear of them even if etcd refuses it.
     """
-    if not (digests and publishing.is_draft(layout, network := load_network(layout))):
+    if not (digests and publishing.is_draft(layout, network := peek_network(layout))):
         announce(layout, edit())
         return
     try:
         changed = edit()
-        behind = _hosts_behind(layout, network := load_network(layout), HEARD_WITHIN_S)
+        behind = _hosts_behind(layout, network := peek_network(layout), HEARD_WITHIN_S)
     except NetworkError as error:
         if not only_tokens:
             raise

@@ -9,12 +9,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.monitor.columns import columns
-from entlink.runtime.config import files, publishing
+from entlink.runtime.config import files, publishing, versions
 from entlink.runtime.config.board import LOST_VERSIONS, Board, Notices
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.moves import Move
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.errors import NetworkError, first_of
 from entlink.runtime.takeover import rules
 
@@ -64,7 +64,7 @@ class TakeoverView(Struct, frozen=True):
 
 def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
     """In the first folder, this also brings the network file up to date."""
-    if not (network := load_network(layout)).takeover:
+    if not (network := peek_network(layout)).takeover:
         return None
     try:
         board = Board(layout, network, timeout_s)
@@ -73,7 +73,8 @@ def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
         if publishing.is_draft(layout, network) and notices.head != network.revision:
             with files.locked(layout.directory):
                 publishing.fetch(layout, timeout_s)
-        network = latest.network if (latest := board.latest()) else network
+        latest = versions.kept(layout, notices.head) or board.latest()
+        network = latest.network if latest else network
         trouble = board.why_unchangeable()
     except (NetworkError, OSError) as error:
         return TakeoverView(network.revision.number, [], str(error))

@@ -39,7 +39,7 @@ from entlink.runtime.config.network import (
     check_network,
     check_unmistakable,
 )
-from entlink.runtime.config.network_file import save_network
+from entlink.runtime.config.network_file import mark_settled, save_network
 from entlink.runtime.config.vault import (
     SECRET_BYTES,
     issue_secrets,
@@ -167,6 +167,7 @@ def create_network(
         save_network(layout, network)
         if takeover:
             publishing.publish(layout)
+        mark_settled(layout)
     return layout
 
 

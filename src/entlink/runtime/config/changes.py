@@ -2,14 +2,16 @@
 
 Each edit returns the parts whose secrets changed. A part ignores secrets that it has no use for.
 They are added before the network file is written, and removed after it, so a part may start or
-reload at any point of an edit, and the power may fail. Each edit first removes what an interrupted
-one has left, so a secret that was revoked is never taken up again.
+reload at any point of an edit, and the power may fail. An edit reads only the files of the parts
+that it concerns. After one that was interrupted or made by hand, it first goes through them all.
+Either way it removes what is left over, so a secret that was revoked is never taken up again.
 """
 
 import contextlib
 import copy
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
@@ -40,9 +42,16 @@ from entlink.runtime.config.network import (
     Network,
     check_network,
 )
-from entlink.runtime.config.network_file import load_network, save_network
+from entlink.runtime.config.network_file import (
+    is_settled,
+    load_network,
+    mark_settled,
+    peek_network,
+    save_network,
+)
 from entlink.runtime.config.topology import Links
 from entlink.runtime.config.vault import (
+    among,
     issue_secrets,
     load_keyrings,
     save_credentials,
@@ -59,11 +68,20 @@ class Drivers(NamedTuple):
     options: dict[str, Any]
 
 
+@dataclass
+class _Edit:
+    left: upkeep.Purged
+    """What an interrupted edit had left of the network."""
+    parts: set[str] | None
+    """The only ones whose files it has to look at. None stands for all."""
+    saved: Network | None = None
+
+
 def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
     """A node that is new goes on `host`, or else on a host that has none of its neighbours."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         topology.add_links(network, links, host)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def match_links(
@@ -74,8 +92,7 @@ def match_links(
     A new node gets the applications that all others have.
     """
     with files.locked(layout.directory):
-        before = _latest(layout)
-    network = copy.deepcopy(before)
+        before, network = _latest(layout), load_network(layout)
     new = {}
     for ends, calibration in links.items():
         if known := network.links.get(link_name(*ends)):
@@ -93,24 +110,24 @@ def match_links(
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
-    with _editing(layout) as (present, left):
+    with _editing(layout) as (present, edit):
         before.incarnations = network.incarnations = present.incarnations  # after an edit by hand
         if present != before:
             raise NetworkError("another edit has changed the network meanwhile: run this again")
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def remove_link(layout: Layout, link: str) -> list[str]:
     """Its nodes stay, and so does its station if that has other links."""
-    with _editing(layout) as (network, left):
-        if link_name(*ends_of(link)) not in left.links:
+    with _editing(layout) as (network, edit):
+        if link_name(*ends_of(link)) not in edit.left.links:
             topology.remove_link(network, network.link_named(link))
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
     """Give a link a new station, and perhaps a device beside each of its nodes."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         link = network.link_named(link)
         old = network.links[link]
         host, driver, options = network.stations[old.station].host, drivers.devices, drivers.options
@@ -124,61 +141,61 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
         }
         network.links[link] = LinkEntry(station, old.calibration, devices, old.founders)
         topology.remove_unused(network, old)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def add_processors(layout: Layout) -> list[str]:
     """Give a network the part that simulates its nodes' processors, if it lacks that."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         topology.add_processors(network)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def add_recorders(layout: Layout, url: str = "", host: str | None = None) -> list[str]:
     """Give a network its first recorders if it has none, and otherwise one more."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         if network.recorders or host:
             recorders.add(network, url, host, topology.new_port)
         else:
             recorders.add_first(network, url, topology.new_port)
         check_network(network)
         recorders.save_url(layout, url)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def remove_recorder(layout: Layout, name: str) -> list[str]:
     """Its store stays where it is."""
-    with _editing(layout) as (network, left):
-        if network.recorders.pop(name, None) is None and name not in left.parts:
+    with _editing(layout) as (network, edit):
+        if network.recorders.pop(name, None) is None and name not in edit.left.parts:
             raise NetworkError(f"the network has no recorder {name!r}")
         if not network.recorders:
             raise NetworkError(f"{name} is the network's last recorder")
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def set_processors(layout: Layout, nodes: Iterable[str], changed: dict[str, Any]) -> list[str]:
     """Change these settings at `nodes`, or at every node."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         for entry in map(network.node, nodes or network.nodes):
             settings = msgspec.structs.asdict(entry.processor) | changed
             try:
                 entry.processor = msgspec.convert(settings, ProcessorSettings)
             except msgspec.ValidationError as error:
                 raise NetworkError(str(error).replace("$.", "")) from None
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def set_workers(layout: Layout, nodes: Iterable[str], count: int | None) -> None:
     """At `nodes`, or at every node. With no `count`, each chooses its own."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         for entry in map(network.node, nodes or network.nodes):
             entry.processes = count
-        _save(layout, network, left)
+        _save(layout, network, edit)
 
 
 def use_processor(layout: Layout, node: str, driver: str, options: dict[str, Any]) -> list[str]:
     """Give a node's processor a part of its own beside the node, or put it on the simulator."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         entry = network.node(node)
         if driver != DEFAULT_DRIVER:
             part = topology.new_hardware(network, PROCESSOR_PREFIX, entry.host, driver, options)
@@ -188,64 +205,63 @@ def use_processor(layout: Layout, node: str, driver: str, options: dict[str, Any
             part = ""
             topology.add_processors(network)
         entry.processor_part = part
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def remove_node(layout: Layout, node: str) -> list[str]:
     """With its links, secrets and credentials. Its disk stays."""
-    with _editing(layout) as (network, left):
-        if node in left.parts:
-            return left.changed
+    with _editing(layout) as (network, edit):
+        if node in edit.left.parts:
+            return edit.left.changed
         network.node(node)
         if len(network.nodes) == 1:
             raise NetworkError(f"{node} is the network's last node")
         for link in links_at(node, network.links):
             topology.remove_link(network, link)
         del network.nodes[node]
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def add_application(
     layout: Layout, app: str, nodes: Iterable[str] = (), weight: float | None = None
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         topology.add_application(network, app, nodes or network.nodes, weight)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def limit_application(layout: Layout, app: str, limits: Mapping[str, float | None]) -> list[str]:
     """Set or lift these fields of its `LimitsEntry`."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         network.nodes_with(app)
         entry = msgspec.structs.replace(network.limits.pop(app, LimitsEntry()), **limits)
         if entry != LimitsEntry():
             network.limits[app] = entry
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def renew_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
     """Replace its tokens at `nodes`, or wherever it is. It keeps its orders."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         renewed = {(node, app) for node in network.nodes_with(app, nodes)}
-        upkeep.purge(layout, network, renewed)
-        return _save(layout, network, left, renewed)
+        return _save(layout, network, edit, renewed)
 
 
 def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
     if app == OPERATOR:
         raise NetworkError(f"every node needs its {OPERATOR!r}")
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         nodes = nodes or [name for name, node in network.nodes.items() if app in node.applications]
-        if not nodes and all(app != each for _, each in left.applications):
+        if not nodes and all(app != each for _, each in edit.left.applications):
             raise NetworkError(f"no node has the application {app!r}")
         for node in nodes:
             had = network.node(node).applications.pop(app, None)
-            if not had and (node, app) not in left.applications:
+            if not had and (node, app) not in edit.left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
         if all(app not in node.applications for node in network.nodes.values()):
             network.limits.pop(app, None)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def check_moves(network: Network, hosts: Mapping[str, str]) -> None:
@@ -275,42 +291,43 @@ def move_parts(
     Nothing moves unless the `unmoved` parts still have these incarnations.
     """
     to_standbys: dict[str, str] = {}
-    with _editing(layout, unmoved, to_standbys) as (network, left):
+    with _editing(layout, unmoved, to_standbys) as (network, edit):
         check_moves(network, hosts)
-        have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
+        have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network, hosts)}
         earlier = incarnations.present_stays(network, hosts.keys() & have_run)
         for part, host in hosts.items():
             if host == network.parts[part].standby:
                 to_standbys[part] = host
             else:
                 topology.move(network, part, host)
-        _save_secrets(layout, network, network)  # a node that needs TLS there gets a certificate
+        edit.parts = None
+        _save_secrets(layout, network, network, None)  # a node may need a certificate there
         incarnations.renumber(layout, network, earlier)
-        _save(layout, network, left)
+        _save(layout, network, edit)
         upkeep.follow_addresses(layout, network)
 
 
 def set_standbys(layout: Layout, hosts: Mapping[str, str]) -> list[str]:
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         parts = network.parts
         for part, host in hosts.items():
             parts[part].standby = host
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 def vouch_for(layout: Layout, links: Iterable[str]) -> None:
     """Name the present ends of these links as their founders, on the operator's word."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         for link in map(network.link_named, links):
             network.links[link].founders = network.incarnations_of_ends(link)
-        _save(layout, network, left)
+        _save(layout, network, edit)
 
 
 def drain_link(layout: Layout, link: str, draining: bool, at_least: int) -> int:
     """Drain a link or undo that. Returns the count of both. `at_least` is the ends' own count."""
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
         count = topology.count_drain(network, network.link_named(link), draining, at_least)
-        _save(layout, network, left)
+        _save(layout, network, edit)
     return count
 
 
@@ -333,7 +350,8 @@ def follow_addresses(layout: Layout) -> list[str]:
 def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
     """Begin to use take-over, or choose the standbys afresh."""
     with files.locked(layout.directory), files.undoable() as undo:
-        if (network := _editable(layout)).takeover:  # Its way to etcd may be what was wrong.
+        _check_editable(layout)
+        if (network := load_network(layout)).takeover:  # Its way to etcd may be what was wrong.
             plan.connect(network)
             plan.write_files(layout)
             save_network(layout, network)
@@ -342,49 +360,58 @@ def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
             except NetworkError:
                 undo()
                 raise
-    with _editing(layout) as (network, left):
+    with _editing(layout) as (network, edit):
+        edit.parts = None
         plan.apply_to(network)
         plan.write_files(layout)
-        return _save(layout, network, left)
+        return _save(layout, network, edit)
 
 
 @contextlib.contextmanager
 def editing(layout: Layout) -> Iterator[Network]:
     """The network, with other edits held off."""
-    with _editing(layout) as (network, _):
+    with _editing(layout) as (network, edit):
+        edit.parts = None
+        files.remove([layout.settled_mark])
         yield network
 
 
 @contextlib.contextmanager
 def _editing(
     layout: Layout, unmoved: Mapping[str, int] | None = None, moves: Mapping[str, str] | None = None
-) -> Iterator[tuple[Network, upkeep.Purged]]:
-    """The network, and what an interrupted edit had left of it."""
+) -> Iterator[tuple[Network, _Edit]]:
     with files.locked(layout.directory):
         network = _latest(layout)
         incarnations.check_unmoved(network, unmoved or {})
-        left, before = _tidy(layout, network), copy.deepcopy(network) if unmoved else network
+        edit, pending = _Edit(upkeep.Purged([], set(), set(), set()), set()), None
+        if not (was_settled := is_settled(layout)):
+            edit = _Edit(upkeep.purge(layout, network), None)
+            upkeep.follow_addresses(layout, network)
+            if network.takeover and publishing.has_edits(layout, network):
+                pending = peek_network(layout)
+        before = peek_network(layout)
         with files.undoable() as undo:
-            with _finishing_earlier_edit(layout, network):
-                yield network, left
-            if not network.takeover:
-                return
+            with _finishing_earlier_edit(layout, pending):
+                yield network, edit
             try:
-                publishing.publish(layout, unmoved, moves, undo)
+                if network.takeover:
+                    saved, parts = edit.saved, edit.parts
+                    known = None if saved is None or parts is None else (saved, parts)
+                    publishing.publish(layout, unmoved, moves, undo, known)
             except BaseException:
                 if unmoved:  # Nor do the parts move that have never run.
                     save_network(layout, before)
                     upkeep.follow_addresses(layout, before)
                 raise
         if moves:
-            upkeep.follow_addresses(layout, load_network(layout))
+            upkeep.follow_addresses(layout, load_network(layout), moves.keys())
+        if edit.saved or (was_settled and (network.takeover or peek_network(layout) == before)):
+            mark_settled(layout)
 
 
 @contextlib.contextmanager
-def _finishing_earlier_edit(layout: Layout, draft: Network) -> Iterator[None]:
+def _finishing_earlier_edit(layout: Layout, pending: Network | None) -> Iterator[None]:
     """The repeat of an interrupted edit is refused, as the draft has it. But etcd may not."""
-    is_pending = draft.takeover and publishing.has_edits(layout, draft)
-    pending = copy.deepcopy(draft) if is_pending else None
     try:
         yield
     except NetworkError as error:
@@ -394,53 +421,54 @@ def _finishing_earlier_edit(layout: Layout, draft: Network) -> Iterator[None]:
         raise NetworkError(f"{error}. An earlier edit had not reached etcd, and now has") from None
 
 
-def _editable(layout: Layout) -> Network:
+def _check_editable(layout: Layout) -> None:
     """The next export would undo or contradict an edit of an exported folder."""
     if layout.is_exported:
         raise NetworkError(f"{layout.directory} was exported: edit the network in its first folder")
-    return load_network(layout)
 
 
 def _latest(layout: Layout) -> Network:
-    if not (network := _editable(layout)).takeover:
-        return network
-    publishing.fetch(layout)
+    _check_editable(layout)
+    if peek_network(layout).takeover:
+        publishing.fetch(layout)
     return load_network(layout)
 
 
-def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
-    left = upkeep.purge(layout, network)
-    upkeep.follow_addresses(layout, network)
-    return left
-
-
 def _save(
-    layout: Layout,
-    network: Network,
-    left: upkeep.Purged,
-    renewed: Set[tuple[str, str]] = frozenset(),
+    layout: Layout, network: Network, edit: _Edit, renewed: Set[tuple[str, str]] = frozenset()
 ) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
-    before = load_network(layout)
+    before, changed = peek_network(layout), [*edit.left.changed]
     incarnations.note_founders(network, before)
-    changed = left.changed + _save_secrets(layout, network, before, renewed)
+    if edit.parts is not None:
+        edit.parts |= upkeep.concerned(before, network) | {node for node, _ in renewed}
+    if edit.parts or renewed:  # Someone may have put their files back.
+        changed += upkeep.purge(layout, before, renewed, edit.parts).changed
+    changed += _save_secrets(layout, network, before, edit.parts, renewed)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
         incarnations.renumber(layout, network, {})  # which records parts that come or go
-    return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
+    edit.saved = network
+    return list(dict.fromkeys(changed + upkeep.purge(layout, network, parts=edit.parts).changed))
 
 
 def _save_secrets(
-    layout: Layout, network: Network, before: Network, renewed: Set[tuple[str, str]] = frozenset()
+    layout: Layout,
+    network: Network,
+    before: Network,
+    parts: Set[str] | None,
+    renewed: Set[tuple[str, str]] = frozenset(),
 ) -> list[str]:
-    """Add those that `network` needs, and name the parts that got any."""
-    old = load_keyrings(layout, before)
+    """Add those that these parts need, and name the parts that got any."""
+    files.remove([layout.settled_mark])
+    has_new_nodes = not network.nodes.keys() <= before.nodes.keys()  # Their IDs top all others.
+    old = load_keyrings(layout, among(before.parts, None if has_new_nodes else parts))
     is_upgrade = before.takeover and not before.recorders
     given = recorders.first_secrets(network, hosts_keys.read_keys(layout)[0]) if is_upgrade else {}
-    vault = issue_secrets(network, os.urandom, old, renewed, given)
+    vault = issue_secrets(network, os.urandom, old, renewed, given, parts)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)

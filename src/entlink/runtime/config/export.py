@@ -1,6 +1,6 @@
 """Picks out the files that one machine needs."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,7 +11,8 @@ from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import is_settled, load_network
+from entlink.runtime.config.vault import among
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.progress import counted
 from entlink.system.paths import exists
@@ -27,14 +28,17 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     return Layout(directory)
 
 
-def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
+def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> Network:
+    """Returns what they got."""
     with files.locked(layout.directory):
-        network, data = load_network(layout), None
+        network, data, own = load_network(layout), None, None
+        if is_settled(layout):
+            own = {name for name, at in network.parts.items() if directories.keys() & at.hosts}
         if publishing.is_draft(layout, network):
-            network, data = publishing.publish(layout)
+            network, data = publishing.publish(layout, edit=None if own is None else (network, own))
         else:
-            upkeep.follow_addresses(layout, network)
-        _check_secrets(layout, network)
+            upkeep.follow_addresses(layout, network, own)
+        _check_secrets(layout, network, own)
         held, former = network.parts_by_holder(), incarnations.former_hosts(layout, network)
         for host, directory in directories.items():
             _check_target(network, host, Layout(directory))
@@ -50,12 +54,13 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
             else:
                 first = target.network_file
                 files.write(first, data or layout.network_file.read_bytes(), files.PUBLIC)
+    return network
 
 
-def _check_secrets(layout: Layout, network: Network) -> None:
+def _check_secrets(layout: Layout, network: Network, parts: Set[str] | None) -> None:
     """A file that was edited by hand, or put back, can name what has no secrets."""
     nodes = network.nodes.keys() & layout.parts_with_secrets()
-    own = [node for node in nodes if layout.is_for(network.nodes[node].host)]
+    own = [node for node in among(nodes, parts) if layout.is_for(network.nodes[node].host)]
     for node, excerpt in sorted(excerpts(network, own).items()):
         keyring = load_keyring(layout, node)
         try:

@@ -102,7 +102,7 @@ def note_export(layout: Layout, network: Network, parts: list[str]) -> None:
             files.write_private({layout.whereabouts: Whereabouts(stays, known.former_hosts)})
 
 
-def stays_by_credentials(layout: Layout, network: Network) -> dict[str, Stay]:
+def stays_by_credentials(layout: Layout, network: Network, nodes: list[str]) -> dict[str, Stay]:
     """Where the nodes that may have run were, when their credentials were last written.
 
     Each counts as a first stay, so a move that another folder has numbered is not counted twice.
@@ -111,7 +111,7 @@ def stays_by_credentials(layout: Layout, network: Network) -> dict[str, Stay]:
     if is_of_earlier_release and not layout.parts_with_secrets() >= network.parts.keys():
         return {}  # It was exported by a release that did not mark such folders.
     stays = {}
-    for node in network.nodes:
+    for node in nodes:
         if is_of_earlier_release or _has_run_here(layout, node):
             with suppress(CredentialError):
                 stays[node] = Stay(Credential.load(layout.credential(node, OPERATOR)).host, 0)
@@ -122,9 +122,11 @@ def _has_run_here(layout: Layout, part: str) -> bool:
     return exists(layout.node_disk(part)) or exists(layout.lock(part))
 
 
-def parts_that_may_have_run(layout: Layout, network: Network) -> set[str]:
-    stays = _load(layout, network).stays
-    return {part for part in network.parts if part in stays or _has_run_here(layout, part)}
+def parts_that_may_have_run(
+    layout: Layout, network: Network, among: Iterable[str] | None = None
+) -> set[str]:
+    stays, parts = _load(layout, network).stays, network.parts if among is None else among
+    return {part for part in parts if part in stays or _has_run_here(layout, part)}
 
 
 def former_hosts(layout: Layout, network: Network) -> list[str]:

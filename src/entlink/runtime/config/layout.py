@@ -34,6 +34,11 @@ class Layout:
         return self.directory / "network.json"
 
     @property
+    def settled_mark(self) -> Path:
+        """It has the hash of the network file, while all secrets and credentials follow that."""
+        return self.directory / "settled"
+
+    @property
     def given_id(self) -> Path:
         """That of a network from before 0.3.0, in case its earlier file is put back."""
         return self.directory / "network.id"
@@ -101,8 +106,8 @@ class Layout:
     def credential(self, node: str, app: str) -> Path:
         return self.directory.joinpath(f"credentials/{node}/{app}.json")
 
-    def credential_files(self) -> list[Path]:
-        return matching(self.directory, "credentials/*/*.json")
+    def nodes_with_credentials(self) -> list[str]:
+        return [path.name for path in matching(self.directory / "credentials", "*")]
 
     @property
     def generations(self) -> Path:

@@ -1,9 +1,10 @@
 """Reads and writes network.json."""
 
+import hashlib
 import json
 import os
-from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import TypeVar
 
@@ -33,6 +34,7 @@ _LEFT_OUT_IF_EMPTY = (
     *("devices", "processors", "recorders", "id", "removals", "drains", "incarnations"),
     *("retired_keys", "secret_marks", "limits"),
 )
+_lately_parsed: deque[tuple[bytes, Network]] = deque(maxlen=2)
 
 
 class _Unparsed(NetworkSettings, kw_only=True):
@@ -51,11 +53,43 @@ class _StrictLink(Struct):
 def load_network(layout: Layout) -> Network:
     if layout.memory and (data := layout.memory.read()):
         return parse_checked(data, "the supervisor's version")
-    return parse_network(files.read_bytes(layout.network_file), layout.network_file)
+    data = files.read_bytes(layout.network_file)
+    return (parse_checked if is_settled(layout, data) else parse_network)(data, layout.network_file)
+
+
+def peek_network(layout: Layout) -> Network:
+    """The same for a caller that changes nothing, so that a command parses each text once."""
+    data = files.read_bytes(layout.network_file)
+    parse = parse_checked if is_settled(layout, data) else parse_network
+    return parsed_once(data, layout.network_file, parse)
+
+
+def parsed_once(data: bytes, source: object, parse: Callable[[bytes, object], Network]) -> Network:
+    for known, network in [*_lately_parsed]:
+        if known == data:
+            return network
+    _lately_parsed.append((data, network := parse(data, source)))
+    return network
+
+
+def is_settled(layout: Layout, data: bytes | None = None) -> bool:
+    """Whether a finished edit has left the file so. The next need look only at what it changes."""
+    with suppress(OSError):
+        mark = layout.settled_mark.read_bytes()
+        return mark == _hash(data or layout.network_file.read_bytes())
+    return False
+
+
+def mark_settled(layout: Layout) -> None:
+    files.write(layout.settled_mark, _hash(files.read_bytes(layout.network_file)), files.PUBLIC)
+
+
+def _hash(data: bytes) -> bytes:
+    return hashlib.sha256(data).hexdigest().encode()
 
 
 def parse_checked(data: bytes, source: object) -> Network:
-    """For a version from etcd, which its writer has checked and signed."""
+    """For a text that is known to be as its writer has checked it, such as a version from etcd."""
     network = files.decode(data, source, Network)
     network.policy = _SUCCESSORS.get(network.policy, network.policy)
     return network

@@ -6,7 +6,7 @@ edit. The caller holds the folder's lock.
 """
 
 import copy
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from typing import Any
 
 import msgspec
@@ -25,8 +25,15 @@ from entlink.runtime.config.etcd import EtcdDown, EtcdRefused
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.memory import check_fits
 from entlink.runtime.config.network import Arrival, Network, Revision, check_network
-from entlink.runtime.config.network_file import encode_network, load_network, save_network
-from entlink.runtime.config.vault import load_keyrings
+from entlink.runtime.config.network_file import (
+    encode_network,
+    is_settled,
+    load_network,
+    mark_settled,
+    peek_network,
+    save_network,
+)
+from entlink.runtime.config.vault import among, load_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 from entlink.wire import header
@@ -50,12 +57,22 @@ def has_edits(layout: Layout, draft: Network) -> bool:
 
 def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | None:
     """Carry the operator's edits over to the latest version, and return that."""
-    draft = load_network(layout)
-    board = Board(layout, draft, timeout_s)
-    if board.notices().has_lost(draft.revision):
+    return _fetch(layout, draft := peek_network(layout), Board(layout, draft, timeout_s))
+
+
+def _fetch(layout: Layout, draft: Network, board: Board) -> Version | None:
+    if (notices := board.notices()).has_lost(draft.revision):
         raise NetworkError(LOST_VERSIONS)
-    latest, base = board.latest(), versions.kept(layout, draft.revision)
-    if latest and latest.revision != draft.revision:
+    base = versions.kept(layout, draft.revision)
+    latest = base if base and notices.head == draft.revision else board.latest()
+    if not latest or latest.revision == draft.revision:
+        return latest
+    if is_settled(layout) and latest.network.secret_marks == draft.secret_marks:  # A move.
+        versions.keep(layout, latest, latest.data)
+        moved = upkeep.differing(draft.nodes, latest.network.nodes)
+        upkeep.follow_addresses(layout, latest.network, {*moved})
+        mark_settled(layout)
+    else:
         merged = rebased(draft, base.network if base else draft, latest.network)
         versions.keep(layout, latest, encode_network(merged))
     return latest
@@ -66,21 +83,23 @@ def publish(
     unmoved: Mapping[str, int] | None = None,
     moves: Mapping[str, str] | None = None,
     undo: Callable[[], None] | None = None,
+    edit: tuple[Network, Set[str]] | None = None,
 ) -> Version:
     """Add the operator's edits as a new version. If there are none, etcd may be down.
 
     An edit that is sure not to reach etcd is taken back with `undo`, as it could block the next.
     An edit that needs the `unmoved` parts at these incarnations is not left for later.
     The `moves`, of parts to their standbys, are in no draft, so no later command can make them.
+    An `edit` is the draft as it is saved, and the only parts whose files may have changed.
     """
     try:
-        while (version := _try_to_publish(layout, unmoved or {}, moves or {})) is None:
-            pass
+        while (version := _try_to_publish(layout, unmoved or {}, moves or {}, edit)) is None:
+            edit = None
         return version
     except NetworkError as error:
         if isinstance(error, EtcdDown) and not moves:
-            known = versions.kept(layout, load_network(layout).revision)
-            if known and known.network == _successor(layout, known.network):
+            known = versions.kept(layout, (draft := load_network(layout)).revision)
+            if known and known.network == _successor(layout, draft, known.network, None):
                 return known
         if undo and not isinstance(error, _InDoubt):
             undo()
@@ -99,19 +118,22 @@ def publish(
 
 
 def _try_to_publish(
-    layout: Layout, unmoved: Mapping[str, int], moves: Mapping[str, str]
+    layout: Layout,
+    unmoved: Mapping[str, int],
+    moves: Mapping[str, str],
+    edit: tuple[Network, Set[str]] | None,
 ) -> Version | None:
     """Returns None if a host has added a version meanwhile."""
-    if latest := fetch(layout):
+    draft, parts = edit or (load_network(layout), None)
+    if latest := _fetch(layout, draft, board := Board(layout, draft)):
         incarnations.check_unmoved(latest.network, unmoved)
-    board = Board(layout, load_network(layout))
-    network = _successor(layout, latest.network if latest else None)
+        if latest.revision != draft.revision:
+            return None
+    network = _successor(layout, draft, latest.network if latest else None, parts)
     if latest and moves:
         for part, host in moves.items():
             topology.move(network, part, host)
-        _number_moves(
-            network, latest.network, incarnations.parts_that_may_have_run(layout, network)
-        )
+        _number_moves(layout, network, latest.network)
         check_network(network)
     if latest and network == latest.network:
         return latest
@@ -182,51 +204,75 @@ def _take_records(network: Network, latest: Network) -> None:
         setattr(network, field, copy.copy(getattr(latest, field)))
 
 
-def _successor(layout: Layout, latest: Network | None) -> Network:
-    """The draft with all that follows from its edits, but for a new revision."""
-    network = load_network(layout)
-    draft = encode_network(network)
+def _successor(
+    layout: Layout, network: Network, latest: Network | None, parts: Set[str] | None
+) -> Network:
+    """Add to the draft all that follows from its edits of these parts, but for a new revision."""
+    places, hosts = _places(network), [*network.hosts]
     if latest:
         _take_records(network, latest)
-        _number_moves(network, latest, incarnations.parts_that_may_have_run(layout, network))
+        _number_moves(layout, network, latest)
         incarnations.note_founders(network, latest)
-        _date_secrets(network, latest)
+        _date_secrets(network, latest, parts)
     standbys.settle(network)
-    check_network(network)
-    if encode_network(network) != draft:
+    if (replaced := upkeep.differing(places, _places(network))) or hosts != [*network.hosts]:
+        check_network(network)
         save_network(layout, network)
-    upkeep.follow_addresses(layout, network)
-    keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
-    if not exists(layout.rotation_file):
-        network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
-    needed = secret_marks.needed(network, keyrings)
-    network.secret_marks = {part: secret_marks.of(each) for part, each in needed.items()}
-    for host, held in network.parts_by_holder().items():
-        own = {part: needed[part] for part in held}
-        network.hosts[host].secrets = versions.fingerprint(own, network, keys)
+    if parts is not None:
+        parts = {*parts, *replaced} if latest and hosts == [*latest.hosts] else None
+    upkeep.follow_addresses(layout, network, parts)
+    _name_secrets(layout, network, latest, parts)
     return network
 
 
-def _number_moves(network: Network, latest: Network, have_run: set[str]) -> None:
-    before = latest.parts
-    for name, part in network.parts.items():
-        if name in before and part.host != before[name].host:
-            if part.standby == part.host:
-                part.standby = before[name].host
-            if name in have_run:
-                network.incarnations[name] = latest.incarnation(name).number + 1
-            network.arrivals.pop(name, None)
+def _places(network: Network) -> dict[str, tuple[str, str]]:
+    return {name: (part.host, part.standby) for name, part in network.parts.items()}
+
+
+def _name_secrets(
+    layout: Layout, network: Network, latest: Network | None, parts: Set[str] | None
+) -> None:
+    """Mark these parts' secrets afresh, and fingerprint those of their present and former hosts."""
+    keys, holders = hosts_keys.read_keys(layout), network.parts_by_holder()
+    if not exists(layout.rotation_file):
+        network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
+    if latest and parts is not None:
+        tables = network.parts, latest.parts
+        hosts = {host for at in tables for part in at.keys() & parts for host in at[part].hosts}
+        holders = {host: held for host, held in holders.items() if host in hosts}
+    keyrings = load_keyrings(layout, {part for held in holders.values() for part in held})
+    needed = secret_marks.needed(network, keyrings)
+    marks = network.secret_marks | {at: secret_marks.of(needed[at]) for at in among(needed, parts)}
+    network.secret_marks = {part: marks[part] for part in network.parts}
+    for host, held in holders.items():
+        own = {part: needed[part] for part in held}
+        network.hosts[host].secrets = versions.fingerprint(own, network, keys)
+
+
+def _number_moves(layout: Layout, network: Network, latest: Network) -> None:
+    before, parts = latest.parts, network.parts
+    moved = [name for name, at in parts.items() if name in before and at.host != before[name].host]
+    have_run = incarnations.parts_that_may_have_run(layout, network, moved) if moved else ()
+    for name in moved:
+        if parts[name].standby == parts[name].host:
+            parts[name].standby = before[name].host
+        if name in have_run:
+            network.incarnations[name] = latest.incarnation(name).number + 1
+        network.arrivals.pop(name, None)
     network.arrivals = {name: at for name, at in network.arrivals.items() if name in network.nodes}
 
 
-def _date_secrets(network: Network, latest: Network) -> None:
+def _date_secrets(network: Network, latest: Network, parts: Set[str] | None) -> None:
     """Mark what has new secrets, so that no host uses earlier ones of the same name."""
     number = latest.revision.number + 1
     for name, link in network.links.items():
         known = latest.links.get(name)
         link.since = known.since if known and known.devices == link.devices else number
-    for name, node in network.nodes.items():
-        apps = latest.nodes[name].applications if name in latest.nodes else {}
+    for name in among(network.nodes, parts):
+        node, apps = (
+            network.nodes[name],
+            latest.nodes[name].applications if name in latest.nodes else {},
+        )
         for app, entry in node.applications.items():
             since = apps[app].since if app in apps else number
             node.applications[app] = msgspec.structs.replace(entry, since=since)

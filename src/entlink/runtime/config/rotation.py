@@ -35,6 +35,7 @@ from entlink.runtime.config.vault import (
 )
 from entlink.runtime.config.vault import Phase as Phase
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.progress import counted
 from entlink.system.paths import exists
 
 T = TypeVar("T")
@@ -43,7 +44,7 @@ T = TypeVar("T")
 def rotate(layout: Layout, phase: Phase) -> list[str]:
     """Returns the parts whose secrets changed."""
     with editing(layout) as network:
-        old = load_keyrings(layout, network)
+        old = load_keyrings(layout, network.parts)
         fresh = _begin(layout, network, phase)
         # By key, as a link may have changed its station since.
         shared = {key: new for each in fresh.keyrings.values() for key, new in each.shared.items()}
@@ -115,7 +116,7 @@ def _current_tokens(layout: Layout, network: Network) -> dict[str, dict[str, str
                 for app in node.applications
                 if exists(path := layout.credential(name, app))
             }
-            for name, node in network.nodes.items()
+            for name, node in counted("Reading credentials", network.nodes.items())
         }
     except CredentialError as error:
         raise NetworkError(str(error)) from error

@@ -1,15 +1,18 @@
 """Makes the secrets and credentials in a folder follow its network file.
 
 Each step looks only at the folder as it is now, and so finishes whatever was interrupted. The
-caller holds the folder's lock.
+caller holds the folder's lock. A step that is given some `parts` reads only their files.
 """
 
-from collections.abc import Set
+from collections import defaultdict
+from collections.abc import Mapping, Set
 from contextlib import suppress
+from functools import cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import application_ids, files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import (
@@ -24,6 +27,7 @@ from entlink.runtime.config.layout import HOLDS, Hold, Layout
 from entlink.runtime.config.network import OPERATOR, Network, is_node
 from entlink.runtime.config.vault import (
     Vault,
+    among,
     load_credentials,
     load_keyrings,
     load_rotation,
@@ -43,69 +47,95 @@ class Purged(NamedTuple):
     """Each with its node first."""
 
 
-def purge(layout: Layout, network: Network, renewed: Set[tuple[str, str]] = frozenset()) -> Purged:
+def concerned(before: Network, after: Network) -> set[str]:
+    """The parts whose entries, links or secrets an edit changes."""
+    parts = set(differing(before.parts, after.parts))
+    for link in differing(before.links, after.links):
+        stations = (each.links[link].station for each in (before, after) if link in each.links)
+        parts.update(ends_of(link), stations)
+    keys = {*shared_keys(before, parts)}.symmetric_difference(shared_keys(after, parts))
+    return parts.union(part for _, *pair in keys for part in pair)
+
+
+def differing(before: Mapping[str, object], after: Mapping[str, object]) -> list[str]:
+    changed = [name for name, entry in after.items() if before.get(name) != entry]
+    return changed + [name for name in before if name not in after]
+
+
+def purge(
+    layout: Layout,
+    network: Network,
+    renewed: Set[tuple[str, str]] = frozenset(),
+    parts: Set[str] | None = None,
+) -> Purged:
     """Remove every copy of each secret that `network` has no use for.
 
     The `renewed` applications leave a rotation, which would bring a revoked token back.
     """
-    keys = {(part, key) for key, *parts in shared_keys(network) for part in parts}
-    apps = {(name, app) for name, node in network.nodes.items() for app in node.applications}
-    old = load_keyrings(layout, network)
+    keys: defaultdict[str, set[str]] = defaultdict(set)
+    for key, end, other in shared_keys(network, parts):
+        keys[end].add(key)
+        keys[other].add(key)
+    nodes = among(network.nodes, parts)
+    apps = {(name, app) for name in nodes for app in network.nodes[name].applications}
+    old = load_keyrings(layout, among(network.parts, parts))
     kept = {
         part: replace(
             keyring,
-            shared={key: each for key, each in keyring.shared.items() if (part, key) in keys},
+            shared={key: each for key, each in keyring.shared.items() if key in keys[part]},
             token_digests={a: d for a, d in keyring.token_digests.items() if (part, a) in apps},
             application_ids={a: n for a, n in keyring.application_ids.items() if (part, a) in apps},
         )
         for part, keyring in old.items()
     }
-    links = {key.partition("/")[0] for keyring in old.values() for key in keyring.shared}
-    parts = layout.parts_with_secrets() - network.parts.keys()
-    credentials = {(each.node, each.app) for each in load_credentials(layout)} - apps
+    dropped = (key for part, keyring in old.items() for key in keyring.shared.keys() - keys[part])
+    links = {key.partition("/")[0] for key in dropped}
+    gone = (layout.parts_with_secrets() if parts is None else parts) - network.parts.keys()
+    holders = layout.nodes_with_credentials() if parts is None else parts
+    credentials = {(each.node, each.app) for each in load_credentials(layout, holders)} - apps
     digests = {(part, app) for part, keyring in old.items() for app in keyring.token_digests}
 
-    _purge_rotation(layout, network, {key for _, key in keys}, apps - renewed)
+    _purge_rotation(layout, network, keys, apps - renewed, parts)
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
-    files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
+    files.remove(layout.hold(part, state) for part in gone for state in HOLDS)
     # A node's go last, as by them a removal that is run again knows that it had begun.
-    files.remove(map(layout.secrets, sorted(parts, key=is_node)))
-    files.remove(filter(files.is_abandoned, layout.drafts()))
-    return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
+    files.remove(map(layout.secrets, sorted(gone, key=is_node)))
+    files.remove(filter(files.is_abandoned, layout.drafts() if parts is None else ()))
+    return Purged(
+        changed,
+        {link for link in links if link not in network.links},
+        {*gone},
+        (credentials | digests) - apps,
+    )
 
 
 def _purge_rotation(
-    layout: Layout, network: Network, keys: set[str], apps: set[tuple[str, str]]
+    layout: Layout,
+    network: Network,
+    keys: Mapping[str, set[str]],
+    apps: set[tuple[str, str]],
+    parts: Set[str] | None,
 ) -> None:
+    """With take-over, a removed link's secret stems from its former one, and rotates on."""
     if (rotation := load_rotation(layout)) is None:
         return
-    fresh, parts = rotation.fresh, network.parts
-    kept = Vault(
-        {
-            part: Keyring(
-                {k: each for k, each in _with_removed(network, keyring).items() if k in keys},
+    fresh, present, used = rotation.fresh, network.parts, set[str]().union(*keys.values())
+    kept = Vault(dict(fresh.keyrings), dict(fresh.tokens))
+    for part in among(fresh.keyrings, parts):
+        keyring, tokens = kept.keyrings.pop(part), kept.tokens.pop(part, None)
+        links = links_at(part, network.removals) if network.takeover else ()
+        shared = {removed_key(link): derived_for_removal(keyring, link) for link in links}
+        if part in present:
+            kept.keyrings[part] = Keyring(
+                {key: at for key, at in (shared | keyring.shared).items() if at and key in used},
                 {app: each for app, each in keyring.token_digests.items() if (part, app) in apps},
                 keyring.identities,
             )
-            for part, keyring in fresh.keyrings.items()
-            if part in parts
-        },
-        {
-            node: {app: token for app, token in tokens.items() if (node, app) in apps}
-            for node, tokens in fresh.tokens.items()
-            if node in parts
-        },
-    )
+        if part in present and tokens is not None:
+            kept.tokens[part] = {app: token for app, token in tokens.items() if (part, app) in apps}
     if kept != fresh:
         files.write_private({layout.rotation_file: replace(rotation, fresh=kept)})
-
-
-def _with_removed(network: Network, fresh: Keyring) -> dict[str, tuple[bytes, ...]]:
-    """With take-over, a removed link's secret stems from its former one, and rotates on."""
-    links = network.removed_links if network.takeover else ()
-    derived = {removed_key(link): derived_for_removal(fresh, link) for link in links}
-    return {key: each for key, each in derived.items() if each} | fresh.shared
 
 
 def life_of(layout: Layout, network: Network, node: str) -> bytes:
@@ -144,22 +174,25 @@ def drop_stale_holds(layout: Layout, network: Network) -> None:
     files.remove(hold for hold in layout.holds() if hold.stem not in here)
 
 
-def follow_addresses(layout: Layout, network: Network) -> list[str]:
+def follow_addresses(layout: Layout, network: Network, parts: Set[str] | None = None) -> list[str]:
     """Renumber the parts that have moved, and rewrite their certificates and credentials.
 
     Returns the nodes whose credentials were rewritten.
     """
-    incarnations.renumber(layout, network, incarnations.stays_by_credentials(layout, network))
-    own = (node for node, entry in network.nodes.items() if any(map(layout.is_for, entry.hosts)))
+    nodes = among(network.nodes, parts)
+    if not network.takeover:
+        earlier = incarnations.stays_by_credentials(layout, network, nodes)
+        incarnations.renumber(layout, network, earlier)
+    is_for = cache(layout.is_for)
+    own = (node for node in nodes if any(map(is_for, network.nodes[node].hosts)))
     vault = Vault(readable_keyrings(layout, own), {})
     here = vault.keyrings.keys()
     renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
-    for each in load_credentials(layout):
-        if each.node in here:
-            entry = network.nodes[each.node]
-            place = entry.host, entry.port, entry.standby or None
-            if each.node in renamed or (each.host, each.port, each.standby) != place:
-                vault.tokens.setdefault(each.node, {})[each.app] = each.token
+    for each in load_credentials(layout, here):
+        entry = network.nodes[each.node]
+        place = entry.host, entry.port, entry.standby or None
+        if each.node in renamed or (each.host, each.port, each.standby) != place:
+            vault.tokens.setdefault(each.node, {})[each.app] = each.token
     save_credentials(layout, network, vault)
     return sorted(vault.tokens)
 

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from enum import StrEnum
 
@@ -25,7 +25,8 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.errors import NetworkError
-from entlink.system.paths import exists
+from entlink.runtime.progress import counted
+from entlink.system.paths import exists, matching
 
 SECRET_BYTES = 32
 
@@ -62,15 +63,17 @@ def issue_secrets(
     old: dict[str, Keyring] | None = None,
     renewed: Container[tuple[str, str]] = (),
     given: Mapping[str, bytes] | None = None,
+    parts: Container[str] | None = None,
 ) -> Vault:
-    """Exactly the secrets that `network` needs: those of `old`, and new ones for the rest.
+    """Exactly the secrets that these parts, or all, need: those of `old`, and new ones.
 
     The `renewed` applications, each with its node first, get new tokens and keep their IDs.
     A new shared secret is the `given` one of its key, if there is any.
     This does no I/O, and without TLS it draws only on `random_bytes`.
     """
     had = defaultdict(Keyring, old or {})
-    vault = Vault({part: Keyring() for part in network.parts}, {node: {} for node in network.nodes})
+    keyrings = {part: Keyring() for part in among(network.parts, parts)}
+    vault = Vault(keyrings, {node: {} for node in among(network.nodes, parts)})
 
     derived = {
         removed_key(link): derived_for_removal(had[ends_of(link)[0]], link)
@@ -78,14 +81,17 @@ def issue_secrets(
         if network.takeover
     }
     derived |= {key: (secret,) for key, secret in (given or {}).items()}
-    for key, end, other in shared_keys(network):
-        kept = had[end].shared.get(key) if other in (old or ()) else ()  # not a former part's
-        secrets = kept or derived.get(key) or (random_bytes(SECRET_BYTES),)
-        vault.keyrings[end].shared[key] = vault.keyrings[other].shared[key] = secrets
+    for key, end, other in shared_keys(network, parts):
+        if end in keyrings and other in keyrings:
+            kept = had[end].shared.get(key) if other in (old or ()) else ()  # not a former part's
+            secrets = kept or derived.get(key) or (random_bytes(SECRET_BYTES),)
+            keyrings[end].shared[key] = keyrings[other].shared[key] = secrets
+        elif kept := had[part := end if end in keyrings else other].shared.get(key):
+            keyrings[part].shared[key] = kept
 
     new_id = application_ids.new_id(old.values(), random_bytes) if old else 0
-    for name, node in network.nodes.items():
-        keyring, ids = vault.keyrings[name], had[name].application_ids
+    for name in counted("Issuing secrets", vault.tokens):
+        node, keyring, ids = network.nodes[name], keyrings[name], had[name].application_ids
         for app in node.applications:
             digests = had[name].token_digests.get(app)
             if not digests or app in ids:
@@ -104,8 +110,13 @@ def issue_secrets(
     return vault
 
 
-def load_keyrings(layout: Layout, network: Network) -> dict[str, Keyring]:
-    return {part: load_keyring(layout, part) for part in network.parts}
+def among(names: Iterable[str], parts: Container[str] | None) -> list[str]:
+    """None stands for all parts."""
+    return [name for name in names if parts is None or name in parts]
+
+
+def load_keyrings(layout: Layout, parts: Collection[str]) -> dict[str, Keyring]:
+    return {part: load_keyring(layout, part) for part in counted("Reading secrets", parts)}
 
 
 def readable_keyrings(layout: Layout, parts: Iterable[str]) -> dict[str, Keyring]:
@@ -145,12 +156,11 @@ def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
     files.write_private(credentials)
 
 
-def load_credentials(layout: Layout) -> list[Credential]:
-    """The files in the network's folder that are credentials, and lie where they were issued."""
-    credentials = []
-    for path in layout.credential_files():
-        with suppress(CredentialError):
-            credential = Credential.load(path)
-            if path == layout.credential(credential.node, credential.app):
-                credentials.append(credential)
-    return credentials
+def load_credentials(layout: Layout, nodes: Collection[str]) -> Iterator[Credential]:
+    """The files of these nodes that are credentials, and lie where they were issued."""
+    for node in counted("Reading credentials", nodes):
+        for path in matching(layout.credential(node, "").parent, "*.json"):
+            with suppress(CredentialError):
+                credential = Credential.load(path)
+                if (credential.node, credential.app) == (node, path.stem):
+                    yield credential

@@ -11,7 +11,7 @@ from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
-from entlink.runtime.config.network_file import parse_network
+from entlink.runtime.config.network_file import parse_checked, parse_network, parsed_once
 from entlink.system.paths import exists
 
 _KEPT = 16
@@ -25,9 +25,10 @@ def keep(layout: Layout, version: Version, network_file: bytes) -> None:
 
 
 def kept(layout: Layout, revision: Revision) -> Version | None:
+    """Callers share it, and change nothing."""
     if exists(path := layout.version(revision.number)):
-        version = _read(path)
-        return version if version.revision == revision else None
+        network = parsed_once(data := files.read_bytes(path), path, parse_checked)
+        return Version(network, data) if network.revision == revision else None
     return None
 
 
