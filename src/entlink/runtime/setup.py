@@ -208,8 +208,10 @@ def plan_network(
 
     alone = {link_name(*ends_of(link)) for link in own_station}
     size = links_per_station or default_links_per_station(len(links))
-    for host in ports:
-        led_here = [n for n in sorted(calibrations) if network.nodes[ends_of(n)[0]].host == host]
+    led: dict[str, list[str]] = {host: [] for host in ports}
+    for link in sorted(calibrations):
+        led[network.nodes[ends_of(link)[0]].host].append(link)
+    for host, led_here in led.items():
         for group in _station_groups(led_here, size, alone):
             station = f"{STATION_PREFIX}{len(network.stations)}"
             network.stations[station] = HardwareEntry(host, next(ports[host]))

@@ -4,7 +4,7 @@ import math
 import os
 import re
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import lru_cache, partial
 from typing import Annotated, Any
 from urllib.parse import urlsplit
 
@@ -320,6 +320,7 @@ def is_node(part: str) -> bool:
     return not (is_hardware(part) or part.startswith(RECORDER_PREFIX))
 
 
+@lru_cache(maxsize=1024)
 def check_name(kind: str, name: str) -> None:
     if not re.match(NAME_PATTERN, name):
         raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")

@@ -180,7 +180,7 @@ def save_network(layout: Layout, network: Network) -> None:
 
 def encode_network(network: Network) -> bytes:
     """One entry a line, so that the file is easy to search, edit and compare."""
-    encode = msgspec.json.encode
+    encode, encode_lines = (encoder := msgspec.json.Encoder()).encode, encoder.encode_lines
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
         if value is msgspec.UNSET or (field in _LEFT_OUT_IF_EMPTY and not value):
@@ -188,7 +188,8 @@ def encode_network(network: Network) -> bytes:
         if field in ("takeover", "hosts", "arrivals", "revision") and not network.takeover:
             continue
         if isinstance(value, dict):
-            entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
+            keys, values = (encode_lines(each).splitlines() for each in (value, value.values()))
+            entries = b",".join(map(b"\n  %s: %s".__mod__, zip(keys, values, strict=True)))
             fields.append(b" %s: {%s\n }" % (encode(field), entries))
         else:
             fields.append(b" %s: %s" % (encode(field), encode(value)))

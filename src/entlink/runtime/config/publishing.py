@@ -218,35 +218,20 @@ def _successor(
     if (replaced := upkeep.differing(places, _places(network))) or hosts != [*network.hosts]:
         check_network(network)
         save_network(layout, network)
-    if parts is not None:
-        parts = {*parts, *replaced} if latest and hosts == [*latest.hosts] else None
+    parts = None if parts is None or not (latest and latest.secret_marks) else {*parts, *replaced}
     upkeep.follow_addresses(layout, network, parts)
-    _name_secrets(layout, network, latest, parts)
+    keyrings, keys = load_keyrings(layout, among(places, parts)), hosts_keys.read_keys(layout)
+    if not exists(layout.rotation_file):
+        network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
+    marks = network.secret_marks | secret_marks.of(secret_marks.needed(network, keyrings))
+    network.secret_marks = {part: marks[part] for part in places}
+    for host, held in network.parts_by_holder().items():
+        network.hosts[host].secrets = secret_marks.fingerprint(marks, held, keys)
     return network
 
 
 def _places(network: Network) -> dict[str, tuple[str, str]]:
     return {name: (part.host, part.standby) for name, part in network.parts.items()}
-
-
-def _name_secrets(
-    layout: Layout, network: Network, latest: Network | None, parts: Set[str] | None
-) -> None:
-    """Mark these parts' secrets afresh, and fingerprint those of their present and former hosts."""
-    keys, holders = hosts_keys.read_keys(layout), network.parts_by_holder()
-    if not exists(layout.rotation_file):
-        network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
-    if latest and parts is not None:
-        tables = network.parts, latest.parts
-        hosts = {host for at in tables for part in at.keys() & parts for host in at[part].hosts}
-        holders = {host: held for host, held in holders.items() if host in hosts}
-    keyrings = load_keyrings(layout, {part for held in holders.values() for part in held})
-    needed = secret_marks.needed(network, keyrings)
-    marks = network.secret_marks | {at: secret_marks.of(needed[at]) for at in among(needed, parts)}
-    network.secret_marks = {part: marks[part] for part in network.parts}
-    for host, held in holders.items():
-        own = {part: needed[part] for part in held}
-        network.hosts[host].secrets = versions.fingerprint(own, network, keys)
 
 
 def _number_moves(layout: Layout, network: Network, latest: Network) -> None:

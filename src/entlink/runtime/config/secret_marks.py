@@ -8,7 +8,9 @@ import copy
 import hashlib
 import hmac
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+
+from msgspec import json, msgpack
 
 from entlink.model.names import link_of
 from entlink.runtime.config.keyring import (
@@ -23,6 +25,7 @@ from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.processors import processor_key
 from entlink.runtime.config.recorders import first_secrets, recorder_key, recorder_keys
 
+FORMER_DIGITS = 16
 _MARK_BYTES = 4
 _NOBODYS = os.urandom(32)
 
@@ -33,7 +36,10 @@ def mark(secret: bytes) -> bytes:
 
 def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyring]:
     """Just the entries that `network` has a use for. One that is missing is empty."""
-    found = {part: Keyring(identities=each.identities) for part, each in keyrings.items()}
+    found = {
+        part: Keyring(identities=each.identities, exported_with=each.exported_with)
+        for part, each in keyrings.items()
+    }
     removed = {removed_key(link): link for link in network.removed_links}
     for key, *parts in shared_keys(network, found):
         for part in filter(found.__contains__, parts):
@@ -48,20 +54,44 @@ def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyri
     return found
 
 
-def of(needed: Keyring) -> bytes:
-    return b"".join(sorted(_marks_in(needed)))
+def of(needs: Mapping[str, Keyring]) -> dict[str, bytes]:
+    """By part, the marks of what `needed` has returned."""
+    found = {}
+    for part, keyring in needs.items():
+        tuples = *keyring.shared.values(), *keyring.token_digests.values()
+        certificates = [each.certificate.encode() for each in keyring.identities]
+        marks = {mark(secret) for secrets in (*tuples, certificates) for secret in secrets}
+        found[part] = b"".join(sorted(marks))
+    return found
 
 
-def complete_parts(network: Network, keyrings: Mapping[str, Keyring]) -> set[str]:
-    """The parts that are shown to have every secret that the version names."""
-    return {
-        part
-        for part, keyring in needed(network, keyrings).items()
-        if (named := _named(network, part)) and named <= _marks_in(keyring)
-    }
+def fingerprint(marks: Mapping[str, bytes], held: Iterable[str], hosts_keys: list[bytes]) -> str:
+    """It shows whether a host has just the secrets that it needs."""
+    facts = sorted((part, marks[part]) for part in held), hosts_keys
+    return hashlib.sha256(msgpack.encode(facts)).hexdigest()[:20]
 
 
-def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, int]:
+def former_fingerprint(network: Network, needs: Mapping[str, Keyring], keys: list[bytes]) -> str:
+    """A version of 0.5.0 or earlier has this one, of 16 digits, for which no marks are needed."""
+    facts: dict[str, object] = {".rotated keys": keys} if keys[1:] else {}
+    for part, keyring in needs.items():
+        facts |= {f"{part} {key}": secrets for key, secrets in keyring.shared.items()}
+        if part in network.nodes:
+            facts[part] = keyring.token_digests, keyring.identities
+    return hashlib.sha256(json.encode(facts, order="sorted")).hexdigest()[:FORMER_DIGITS]
+
+
+def lacking(network: Network, marks: Mapping[str, bytes]) -> dict[str, int]:
+    """The parts that are not shown to have all that the version names, and how much they lack."""
+    named = network.secret_marks
+    others = (part for part in marks if marks[part] != named.get(part))
+    counts = {part: len(_named(network, part) - _split(marks[part])) for part in others}
+    return {part: count for part, count in counts.items() if count or not named.get(part)}
+
+
+def first_awaited(
+    network: Network, needs: Mapping[str, Keyring], lacks: Mapping[str, int]
+) -> dict[str, int]:
     """The parts that lack only the secrets of links and applications added since their export.
 
     Each comes with the version that added the first of those. A secret that the file does not date,
@@ -74,12 +104,12 @@ def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str
         operator = nodes[key].applications.get(OPERATOR) if key in nodes else None
         return _since(network, key) or (operator.since if operator else 0)
 
-    for part, keyring in needed(network, keyrings).items():
-        exported = keyrings[part].exported_at
+    for part, count in lacks.items():
+        exported = (keyring := needs[part]).exported_at
         dates = [max(date(key), 0 if has else exported + 1) for key, has in keyring.shared.items()]
         dates += [network.nodes[part].applications[app].since for app in keyring.token_digests]
         later = [since for since in dates if since > exported]
-        if later and len(later) == len(_named(network, part) - _marks_in(keyring)):
+        if later and len(later) == count:
             found[part] = min(later)
     return found
 
@@ -132,12 +162,9 @@ def _since(network: Network, key: str) -> int:
     return link.since if (link := network.links.get(link_of(key))) else 0
 
 
-def _marks_in(keyring: Keyring) -> set[bytes]:
-    tuples = *keyring.shared.values(), *keyring.token_digests.values()
-    certificates = [each.certificate.encode() for each in keyring.identities]
-    return {mark(secret) for secrets in (*tuples, certificates) for secret in secrets}
-
-
 def _named(network: Network, part: str) -> set[bytes]:
-    marks = network.secret_marks.get(part, b"")
+    return _split(network.secret_marks.get(part, b""))
+
+
+def _split(marks: bytes) -> set[bytes]:
     return {marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES)}

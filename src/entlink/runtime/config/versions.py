@@ -1,16 +1,11 @@
-"""The versions of the network file that a folder has had from etcd, and the secrets of each."""
+"""The versions of the network file that a folder has had from etcd."""
 
-import hashlib
-from collections.abc import Mapping
 from pathlib import Path
-
-import msgspec
 
 from entlink.runtime.config import files
 from entlink.runtime.config.board import Version
-from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.config.network import Revision
 from entlink.runtime.config.network_file import parse_checked, parse_network, parsed_once
 from entlink.system.paths import exists
 
@@ -48,13 +43,3 @@ def _read(path: Path) -> Version:
     data = files.read_bytes(path)
     is_copy = path.stem.isdecimal()
     return Version.parse(data, path) if is_copy else Version(parse_network(data, path), data)
-
-
-def fingerprint(needed: Mapping[str, Keyring], network: Network, hosts_keys: list[bytes]) -> str:
-    """It shows whether a host has the secrets that it needs, and gives none of them away."""
-    facts: dict[str, object] = {".rotated keys": hosts_keys} if hosts_keys[1:] else {}
-    for part, keyring in needed.items():
-        facts |= {f"{part} {key}": secrets for key, secrets in keyring.shared.items()}
-        if part in network.nodes:
-            facts[part] = keyring.token_digests, keyring.identities
-    return hashlib.sha256(msgspec.json.encode(facts, order="sorted")).hexdigest()[:16]

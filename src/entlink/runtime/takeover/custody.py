@@ -8,7 +8,7 @@ from threading import Lock
 
 from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
-from entlink.runtime.config.keyring import Keyring, load_keyring
+from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.config.vault import readable_keyrings, save_keyrings
@@ -138,22 +138,21 @@ class Custody:
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
 
     def _check_secrets(self) -> None:
-        layout, network, keyrings, keys = self._layout, self.version.network, {}, []
+        layout, network, keys = self._layout, self.version.network, []
         held = network.parts_held_by(self._host)
         paths = layout.hosts_key, *map(layout.secrets, held)
         self._secrets_stamps = {path: files.stamp(path) for path in paths}
-        for part in held:
-            with suppress(NetworkError):
-                keyrings[part] = load_keyring(layout, part)
         with suppress(NetworkError):
             keys = hosts_keys.read_keys(layout)
-        needed = secret_marks.needed(network, dict.fromkeys(held, Keyring()) | keyrings)
-        self.secrets = versions.fingerprint(needed, network, keys)
-        complete = (
-            {*held} if self._has_all_secrets else secret_marks.complete_parts(network, keyrings)
-        )
-        self.lacks = [part for part in held if part not in complete]
-        self.awaits = secret_marks.first_awaited(network, keyrings) if self.lacks else {}
+        keyrings = readable_keyrings(layout, held)
+        needs = secret_marks.needed(network, dict.fromkeys(held, Keyring()) | keyrings)
+        marks, entry = secret_marks.of(needs), network.hosts.get(self._host)
+        self.secrets = secret_marks.fingerprint(marks, held, keys)
+        if entry and len(entry.secrets) == secret_marks.FORMER_DIGITS:
+            self.secrets = secret_marks.former_fingerprint(network, needs, keys)
+        lacks = {} if self._has_all_secrets else secret_marks.lacking(network, marks)
+        self.lacks, lacks = [*lacks], {part: lacks[part] for part in lacks.keys() & keyrings}
+        self.awaits = secret_marks.first_awaited(network, needs, lacks) if lacks else {}
 
 
 def _was_made_in(life: bytes, hold: Path) -> bool:
