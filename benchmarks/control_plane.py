@@ -24,6 +24,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
 from tempfile import TemporaryDirectory
 from threading import Event
 from urllib.error import HTTPError
@@ -140,7 +141,7 @@ def watch(bench: Bench, title: str, *, in_browser: bool) -> None:
         bench.step(f"status, {title}", "status")
     began_s = time.monotonic()
     command = [*ENTLINK, "dashboard", "--port", "0", "-d", str(bench.first.directory)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dashboard:
+    with subprocess.Popen(command, stdout=PIPE, stderr=DEVNULL, text=True) as dashboard:
         try:
             url = dashboard.stdout.readline().split()[-1]
             while not has_metrics(url):

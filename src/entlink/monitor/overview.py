@@ -31,7 +31,7 @@ from entlink.monitor.sweep import sweep
 from entlink.runtime.config.incarnations import why_replaced
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.config.placement import exposed_links
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.desk import failed_starts
@@ -136,10 +136,10 @@ def survey(
     layout: Layout, nodes: Collection[str], timeout_s: float
 ) -> tuple[Overview, dict[str, Reading]]:
     """Ask once about these nodes and their links; with no nodes, about the whole network."""
-    network, takeover = load_network(layout), None
+    network, takeover = peek_network(layout), None
     if network.takeover:
         takeover = survey_hosts(layout, timeout_s)
-        network = load_network(layout)
+        network = peek_network(layout)
     asked = watched_nodes(layout, network)
     for node in nodes:
         network.node(node)

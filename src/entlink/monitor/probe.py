@@ -3,16 +3,20 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import aclosing, suppress
+from itertools import starmap
+from pathlib import Path
 from typing import TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from entlink.client import dialling
 from entlink.client.aio import AsyncClient
 from entlink.client.calls import waiting
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
-from entlink.client.errors import CredentialError, EntlinkError, ProtocolError
+from entlink.client.errors import CredentialError, EntlinkError, NodeUnreachable, ProtocolError
+from entlink.client.following import REACH_WITHIN_S
 from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR, Network
@@ -20,6 +24,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import Ok, Report, Revoke, Status
 
 DEFAULT_TIMEOUT_S = 2.0
+_KNOCK_EVERY_S = 0.5
 
 T = TypeVar("T")
 
@@ -51,6 +56,8 @@ class NodeProbe:
         self._last_host = layout.last_host(node)
         self._timeout_s = timeout_s
         self._client: AsyncClient | None = None
+        self._known: Credential | None = None
+        self._listeners: list[str] = []
         self._turn = asyncio.Lock()
         self._silence: NoAnswer | None = None  # the last
 
@@ -92,7 +99,7 @@ class NodeProbe:
             await self._hang_up()
 
     async def _hang_up(self) -> None:
-        client, self._client = self._client, None
+        client, self._client, self._listeners = self._client, None, []
         if client:
             await client.close()
 
@@ -101,10 +108,14 @@ class NodeProbe:
         async with self._turn:
             if self._silence and self._silence is not earlier:
                 return self._silence  # Or each question in line would add a time-out.
+            if silence := await self.locate():
+                return silence
             try:
                 if self._client is None:
-                    client = AsyncClient(self._credential, timeout_s=self._timeout_s)
-                    self._client = await client.connect()
+                    source: Credential | Path = self._credential
+                    if self._known and self._known.standby and len(self._listeners) == 1:
+                        source = replace(self._known, host=self._listeners[0], standby=None)
+                    self._client = await AsyncClient(source, timeout_s=self._timeout_s).connect()
                 answer = await question(self._client)
                 self.incarnation = self._client._connection.session.incarnation
                 return answer
@@ -112,6 +123,23 @@ class NodeProbe:
                 await self._hang_up()  # or the client would go on redialling a dead node
                 self._silence = self._no_answer(error)
                 return self._silence
+
+    async def locate(self) -> NoAnswer | None:
+        """Find the host on which the node listens, if the probe is not connected.
+
+        A client would redial a dead node fast, and keep knocking at a live one's standby. Thousands
+        of them would leave no time for the answers.
+        """
+        with suppress(CredentialError):  # The client will say so.
+            if (who := Credential.load(self._credential)) != self._known and who.standby:
+                await self._hang_up()
+            self._known = who
+            try:
+                self._listeners = self._listeners or await listeners(who, self._timeout_s)
+            except NodeUnreachable as error:
+                self._silence = self._no_answer(error)
+                return self._silence
+        return None
 
     def _no_answer(self, error: EntlinkError) -> NoAnswer:
         if is_lasting(self._stopped):
@@ -126,6 +154,38 @@ class NodeProbe:
         with suppress(OSError, CredentialError):
             return self._last_host.read_bytes() == Credential.load(self._credential).host.encode()
         return False
+
+
+async def listeners(who: Credential, timeout_s: float) -> list[str]:
+    """Those of the node's hosts that accept a connection, once any does."""
+    hosts, loop = [*filter(None, (who.host, who.standby))], asyncio.get_running_loop()
+    give_up_s, troubles, found = loop.time() + timeout_s, dict[str, str](), list[str]()
+
+    async def knock(host: str, resolver: dialling.BackgroundResolver) -> None:
+        try:
+            for address in await resolver.addresses():
+                with suppress(ConnectionRefusedError):
+                    (await dialling.connect(address)).close()
+                    found.append(host)
+                    with suppress(RuntimeError):  # The time is just up.
+                        limit.reschedule(loop.time() + REACH_WITHIN_S)  # for the other host
+                    return
+            troubles[host] = "nothing listens there"
+        except OSError as error:
+            troubles[host] = str(error)
+
+    resolvers = {host: dialling.BackgroundResolver(host, who.port) for host in hosts}
+    while True:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(give_up_s - loop.time(), REACH_WITHIN_S)) as limit:
+                await asyncio.gather(*starmap(knock, resolvers.items()))
+        if found:
+            return found
+        if (left_s := give_up_s - loop.time()) <= 0:
+            places = " or ".join(f"{host}:{who.port}" for host in hosts)
+            why = troubles.get(who.host, "no answer")
+            raise NodeUnreachable(f"cannot reach node {who.node} at {places}: {why}")
+        await asyncio.sleep(min(left_s, _KNOCK_EVERY_S))
 
 
 def is_any_missing(readings: Mapping[str, Reading]) -> bool:

@@ -7,13 +7,13 @@ import asyncio
 import os
 import signal
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from multiprocessing import get_context
 from multiprocessing.connection import Connection
 
 from msgspec import msgpack
 
-from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask
+from entlink.monitor.probe import NoAnswer, NodeProbe, Reading
 from entlink.runtime.config.layout import Layout
 from entlink.wire.client_messages import Report
 
@@ -50,12 +50,15 @@ def _ask(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Re
     """
 
     async def ask_in_turn(node: str, places: asyncio.Semaphore) -> Reading:
-        async with places:
-            asking = asyncio.create_task(ask(layout, node, NodeProbe.inspect_afresh, timeout_s))
-            await asyncio.wait([asking], timeout=_SLOW_S)
-            if not asking.done():
-                places.release()
-        return await asking
+        async with aclosing(NodeProbe(layout, node, timeout_s)) as probe:
+            if silence := await probe.locate():
+                return silence
+            async with places:
+                asking = asyncio.create_task(probe.inspect_afresh())
+                await asyncio.wait([asking], timeout=_SLOW_S)
+                if not asking.done():
+                    places.release()
+            return await asking
 
     async def ask_all() -> list[Reading]:
         places = asyncio.Semaphore(_AT_ONCE)

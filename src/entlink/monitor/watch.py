@@ -4,14 +4,14 @@ import asyncio
 import logging
 import math
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
 from msgspec import Struct
 
-from entlink.model.names import ends_of, links_at
+from entlink.model.names import ends_of
 from entlink.monitor import activity, levels
 from entlink.monitor.activity import ActivitySample, Rates, Window
 from entlink.monitor.detail import LinkDetail, link_detail
@@ -30,7 +30,8 @@ from entlink.monitor.probe import (
 )
 from entlink.monitor.recorders import RecorderReading, read_recorders
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.desk import failed_starts
 from entlink.wire.client_messages import Report
@@ -39,6 +40,10 @@ from entlink.wire.queries import ServiceLevel
 POLLS_PER_S = 100
 """By default, over all nodes."""
 SHORTEST_DEFAULT_INTERVAL_S = 1.0
+FIRST_POLLS_PER_S = 400
+"""Nothing can be shown until each node has been asked once."""
+LONGEST_PAUSE_S = 4
+"""Between two snapshots, however long a round of polls takes."""
 HISTORY_SAMPLES = 300
 DETAIL_LIFE_S = 0.5
 """Everyone who looks at a link within this time shares one poll."""
@@ -114,7 +119,7 @@ class Watcher:
         self._stale_s = -math.inf
         self._layout = layout
         self._network_stamp = self._stamp()
-        self._network = load_network(layout)
+        self._take_on(peek_network(layout))
         self._watched = watched_nodes(layout, self._network)
         self._chosen_interval_s = interval_s
         self._timeout_s = timeout_s
@@ -149,11 +154,14 @@ class Watcher:
                 group.create_task(poll())
             while True:
                 self._match_pollers(group)
-                due_s = time.monotonic() + self.interval_s
-                await asyncio.sleep(self.interval_s)
-                are_fresh = time.monotonic() < due_s + _PAUSED_S
-                if are_fresh and (self.snapshot or self._readings.keys() == self._pollers.keys()):
-                    self._publish()
+                steps = math.ceil(self.interval_s / LONGEST_PAUSE_S)
+                for step in range(steps):
+                    due_s = time.monotonic() + (pause_s := self.interval_s / steps)
+                    await asyncio.sleep(pause_s)
+                    is_whole = self.snapshot or self._readings.keys() == self._pollers.keys()
+                    if is_whole and time.monotonic() < due_s + _PAUSED_S:
+                        self._publish(ends_round=step == steps - 1)
+                    self._follow_file()
                 self._follow_folder()
 
     async def detail(self, link: str) -> LinkDetail | None:
@@ -185,14 +193,14 @@ class Watcher:
             if node not in self._pollers:
                 self._probes[node] = probe = NodeProbe(self._layout, node, self._timeout_s)
                 self._pollings[node] = Polling()
-                delay_s = 0.9 * self.interval_s * index / len(self._watched)
-                self._pollers[node] = group.create_task(self._poll(node, probe, delay_s))
+                place = index / len(self._watched)
+                self._pollers[node] = group.create_task(self._poll(node, probe, place))
 
     async def _poll_etcd(self) -> None:
         """In the first folder, this also brings the hosts' own moves into the network file."""
         while True:
             if self._network.takeover:
-                with suppress(NetworkError):  # `_follow_folder` logs what is wrong with the file.
+                with suppress(NetworkError):  # `_follow_file` logs what is wrong with the file.
                     asking = asyncio.to_thread(survey_hosts, self._layout, self._timeout_s)
                     self._takeover = await asking
             await asyncio.sleep(min(self.interval_s, _ETCD_EVERY_S))
@@ -235,13 +243,14 @@ class Watcher:
 
     async def _read(self, node: str, probe: NodeProbe, last: Report | None) -> Reading:
         """If a hub is silent, only its neighbours can tell which of its links still serve."""
-        is_witness = any(node in neighbours for neighbours in self._hubs.values())
+        if last and probe.incarnation < self._network.incarnation(node).number:
+            await probe.aclose()  # The replaced process may still answer.
+        is_witness = not self._hubs.keys().isdisjoint(self._neighbours[node])
         reading = await (probe.inspect_afresh() if is_witness else self._inspect(node, probe))
         if isinstance(reading, Report):
             self._hubs.pop(node, None)
         elif node not in self._hubs and (last is None or last.workers > 1):
-            near = {end for link in links_at(node, self._network.links) for end in ends_of(link)}
-            self._hubs[node] = near - {node}
+            self._hubs[node] = self._neighbours[node]
             await asyncio.gather(*map(self._read_afresh, self._hubs[node]))
         return reading
 
@@ -264,10 +273,13 @@ class Watcher:
             if node in self._readings:
                 self._readings[node] = reading
 
-    async def _poll(self, node: str, probe: NodeProbe, delay_s: float) -> None:
+    async def _poll(self, node: str, probe: NodeProbe, place: float) -> None:
+        """The node has its `place` in each round, from 0 to 1."""
         async with aclosing(probe):
-            await asyncio.sleep(delay_s)
+            first_s = min(self.interval_s, max(len(self._watched) / FIRST_POLLS_PER_S, 1))
+            await asyncio.sleep(0.9 * first_s * place)
             old, old_s, polling = None, 0.0, self._pollings[node]
+            early_s = (self.interval_s - first_s) * (1 - place)
             while True:
                 polling.asking_since_s = asked_s = time.monotonic()
                 new = self._readings[node] = await self._read(node, probe, old)
@@ -284,15 +296,16 @@ class Watcher:
                 else:
                     polling.back_s = math.inf
                     self._windows.pop(node, None)
-                await asyncio.sleep(self.interval_s)
+                await asyncio.sleep(self.interval_s - early_s)
+                early_s = 0
 
-    def _publish(self) -> None:
+    def _publish(self, *, ends_round: bool) -> None:
         now_s, steady_s, pollings = time.time(), time.monotonic(), self._pollings
         windows = [
             own for node, own in self._windows.items() if not pollings[node].is_overdue(steady_s)
         ]
         activities = [window.latest for window in windows]
-        if self.snapshot:  # a rate takes two rounds
+        if self.snapshot and ends_round:  # a rate takes two rounds
             left_out = len(pollings) - len(activities)
             self._history.append(activity.sample(now_s, activities, left_out))
         rates = activity.mean_rates(windows)
@@ -303,6 +316,7 @@ class Watcher:
             if "acknowledged" in own or "pairs" in own
         }
         readings = with_failed_starts(self._readings, self._failed_starts)
+        readings = {node: said for node, said in readings.items() if node in self._network.nodes}
         overview = assess(self._network, readings, working, self._takeover, self._stores)
         unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
@@ -322,14 +336,16 @@ class Watcher:
             return True
         return is_settled([self._pollings[end] for end in ends], now_s)
 
-    def _follow_folder(self) -> None:
+    def _follow_file(self) -> None:
         try:
             if (stamp := self._stamp()) != self._network_stamp:
                 self._network_stamp = stamp
-                self._network = load_network(self._layout)
+                self._take_on(peek_network(self._layout))
         except NetworkError as error:
             logger.error("still watching the network as it was: %s", error)
-        # One that has lost its credential stays, and shows why it cannot be asked.
+
+    def _follow_folder(self) -> None:
+        """A node that has lost its credential stays, and shows why it cannot be asked."""
         layout, network = self._layout, self._network
         self._watched = [
             node
@@ -337,6 +353,12 @@ class Watcher:
             if (node in self._probes and not has_moved_away(layout, network, node))
             or not credential_trouble(layout, network, node)
         ]
+
+    def _take_on(self, network: Network) -> None:
+        self._network, self._neighbours = network, defaultdict[str, set[str]](set)
+        for lead, follower in map(ends_of, network.links):
+            self._neighbours[lead].add(follower)
+            self._neighbours[follower].add(lead)
 
     def _stamp(self) -> int | None:
         try:

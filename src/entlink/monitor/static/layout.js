@@ -1,7 +1,7 @@
 // A network file has no coordinates, so nodes are placed by forces: links pull, and nodes push.
 // Nothing is random, and one network always gets one picture.
 
-const MAX_STEPS = 300;
+const STEPS = 300;
 const MAX_PUSHES = 6e7; // over all steps, so that a huge network does not freeze the page
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 const PULL = 5;
@@ -14,21 +14,22 @@ export function arrange(nodes, links) {
     node.x = Math.sqrt(i + 0.5) * Math.cos(i * GOLDEN_ANGLE);
     node.y = Math.sqrt(i + 0.5) * Math.sin(i * GOLDEN_ANGLE);
   });
-  const steps = Math.min(MAX_STEPS, Math.ceil(MAX_PUSHES / nodes.length ** 2));
-  for (let step = 0; step < steps; step++) {
-    relax(nodes, links, 0.02 + 0.25 * Math.sqrt(nodes.length) * (1 - step / steps) ** 3);
+  const stride = Math.ceil((STEPS * nodes.length ** 2) / MAX_PUSHES);
+  for (let step = 0; step < STEPS; step++) {
+    relax(nodes, links, 0.02 + 0.25 * Math.sqrt(nodes.length) * (1 - step / STEPS) ** 3, step % stride, stride);
   }
   alignLongestAxis(nodes);
   for (const axis of ["x", "y"]) spread(nodes, axis);
   if (nodes[0].x > 0.5) for (const node of nodes) node.x = 1 - node.x; // names read left to right
 }
 
-function relax(nodes, links, maxMove) {
+/** In a huge network, only every `stride`th node pushes in a step, and so much harder. */
+function relax(nodes, links, maxMove, first, stride) {
   for (const node of nodes) [node.dx, node.dy] = [-GRAVITY * node.x, -GRAVITY * node.y];
   for (let i = 0; i < nodes.length; i++) {
-    for (let j = 0; j < i; j++) {
+    for (let j = (first + i) % stride; j < i; j += stride) {
       const a = nodes[i], b = nodes[j];
-      repel(a, b, 1 / ((a.x - b.x) ** 2 + (a.y - b.y) ** 2 + 0.01));
+      repel(a, b, stride / ((a.x - b.x) ** 2 + (a.y - b.y) ** 2 + 0.01 * stride ** 2));
     }
   }
   // A hub's links pull less each, or its neighbours would pile on top of it.

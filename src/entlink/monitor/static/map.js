@@ -11,6 +11,7 @@ const LINK_REACH_PX = 6;
 const DRAG_PX = 4;
 const CROWD = 60; // with fewer links, nothing needs to fade
 const LOUD_LINKS = 40; // with more in trouble, they fade too, and leave the eye to their nodes
+const MAX_LINES = 1500; // more would hide each other, and take seconds to paint
 const LABELS = 14; // at the widest view of a crowd, besides those of trouble and the selection
 const LETTER_PX = 6.7;
 
@@ -18,6 +19,7 @@ export class NetworkMap {
   #view = { zoom: 1, x: 0, y: 0 };
   #network = null;
   #shapes = new Map();
+  #drawn = [];
   #selected = null;
   #hovered = null;
   #pointer = null;
@@ -57,8 +59,8 @@ export class NetworkMap {
     this.#shapes.clear();
     for (const [kind, tag] of [["links", "line"], ["nodes", "circle"]]) {
       for (const item of network[kind]) this.#shapes.set(item, svg(tag, { "data-name": item.name }));
-      this.layers[kind].replaceChildren(...network[kind].map((item) => this.#shapes.get(item)));
     }
+    this.layers.nodes.replaceChildren(...network.nodes.map((node) => this.#shapes.get(node)));
   }
 
   #draw() {
@@ -67,38 +69,45 @@ export class NetworkMap {
     const { width, height } = this.root.getBoundingClientRect();
     const crowded = links.length > CROWD;
     const margin = Math.max(26, crowded ? 0 : Math.min(width, height) / Math.max(4, links.length / 2));
+    const shrink = Math.min(1, zoom * Math.sqrt(MAX_LINES / links.length));
     for (const node of nodes) {
       node.px = x + zoom * (margin + node.x * (width - 2 * margin));
       node.py = y + zoom * (margin + node.y * (height - 2 * margin));
-      node.radius = crowded ? 1.1 * Math.sqrt(node.links.length) * zoom ** 0.35 : 7;
+      node.radius = crowded ? 1.1 * Math.sqrt(node.links.length) * zoom ** 0.35 * shrink : 7;
     }
     const focus = this.#hovered ?? this.#selected;
     const near = new Set(focus ? (focus.links ?? [focus]).flatMap((l) => [l, l.a, l.b]) : []);
-    this.#drawLinks(near, Boolean(focus?.links), crowded);
+    this.#drawLinks(near, Boolean(focus?.links), crowded, width, height);
     for (const node of nodes) {
       const marked = isTrouble(node) || node.restarted || near.has(node);
       set(this.#shapes.get(node), {
         cx: node.px,
         cy: node.py,
-        r: Math.max(node.radius, marked ? 4.5 : 0),
+        r: Math.max(node.radius, near.has(node) ? 4.5 : marked ? 4.5 * shrink : 0),
         class: `${node.state}${node.restarted ? " restarted" : ""}${near.has(node) ? " near" : ""}`,
       });
     }
     this.#drawLabels(near, crowded ? LABELS * zoom ** 2 : Infinity, width, height);
   }
 
-  #drawLinks(near, fadeOthers, crowded) {
+  #drawLinks(near, fadeOthers, crowded, width, height) {
     const { links } = this.#network;
     const top = Math.max(1, ...links.map((link) => link.pairs));
     const floor = crowded ? 0.17 * this.#view.zoom ** 0.4 : 0.6;
     const isLoud = (link) => isTrouble(link) || link.state === "overloaded" || link.restarted;
     const volume = Math.min(1, LOUD_LINKS / links.filter(isLoud).length) ** 0.7;
-    for (const link of links) {
+    const isSingled = (link) => near.has(link) || Boolean(this.#only && has(link, this.#only));
+    const isInView = ({ px, py }) => px > 0 && px < width && py > 0 && py < height;
+    const lengthOf = (link) => Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
+    const claim = (link) => 8 * near.has(link) + 4 * isSingled(link) + 2 * Boolean(isLoud(link)) + link.pairs / top - lengthOf(link);
+    const fits = links.length <= MAX_LINES;
+    this.#drawn = fits ? links : mostOf(links.filter(({ a, b }) => isInView(a) || isInView(b)), claim);
+    const layers = [[], []];
+    for (const link of this.#drawn) {
       const load = Math.sqrt(link.pairs / top);
       // A long line would otherwise take more of the eye than a short one with the same traffic.
-      const length = Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
-      const weight = crowded ? Math.min(1, 0.15 / length) ** 0.7 : 1;
-      const singled = near.has(link) || (this.#only && has(link, this.#only));
+      const weight = crowded ? Math.min(1, 0.15 / lengthOf(link)) ** 0.7 : 1;
+      const singled = isSingled(link);
       const loud = singled || isLoud(link);
       const strength = singled ? 1 : loud ? volume : Math.min(1, floor * weight + 0.9 * load);
       const faded = !singled && (this.#only || fadeOthers);
@@ -111,8 +120,9 @@ export class NetworkMap {
         opacity: faded ? 0.22 * strength : strength,
         "stroke-width": (crowded ? 0.8 : 2) + 1.8 * load + (loud ? 0.4 : 0),
       });
-      if (loud) this.layers.links.append(shape);
+      layers[Number(Boolean(loud))].push(shape);
     }
+    this.layers.links.replaceChildren(...layers.flat());
   }
 
   #drawLabels(near, quota, width, height) {
@@ -140,8 +150,8 @@ export class NetworkMap {
   }
 
   #itemAt(event) {
-    const [x, y] = this.#point(event), { nodes = [], links = [] } = this.#network ?? {};
-    const shown = links.filter((link) => has(link, this.#only));
+    const [x, y] = this.#point(event), { nodes = [] } = this.#network ?? {};
+    const shown = this.#drawn.filter((link) => has(link, this.#only));
     return (
       nearest(nodes, NODE_REACH_PX, (node) => Math.hypot(node.px - x, node.py - y)) ??
       nearest(shown, LINK_REACH_PX, (link) => distanceToLink(link, x, y))
@@ -189,6 +199,11 @@ export class NetworkMap {
     this.on.zoom(zoom > 1);
     this.#draw();
   }
+}
+
+function mostOf(links, claim) {
+  const ranked = links.map((link) => [claim(link), link]).sort(([a], [b]) => b - a);
+  return ranked.slice(0, MAX_LINES).map(([, link]) => link);
 }
 
 function nearest(items, reach, distanceOf) {

@@ -81,7 +81,11 @@ def is_settled(layout: Layout, data: bytes | None = None) -> bool:
 
 
 def mark_settled(layout: Layout) -> None:
-    files.write(layout.settled_mark, _hash(files.read_bytes(layout.network_file)), files.PUBLIC)
+    """A mark that is lost or torn only slows the next edit."""
+    with suppress(OSError):
+        layout.settled_mark.touch(files.PRIVATE)
+        files.give_to_folders_owner(layout.settled_mark)
+        layout.settled_mark.write_bytes(_hash(layout.network_file.read_bytes()))
 
 
 def _hash(data: bytes) -> bytes:
