@@ -5,12 +5,12 @@ import shutil
 import pytest
 
 from entlink import Client
-from entlink.runtime.config import changes, versions
+from entlink.runtime.config import changes, load_usable_keyring, versions
+from entlink.runtime.config import secret_marks as marks
 from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.keyring import derived_for_removal, load_keyring, node_config
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.config.secret_marks import first_awaited, load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.takeover import room, rules
 from tests.support.cluster import FAST, PATIENCE_S, eventually
@@ -175,4 +175,5 @@ def test_the_processors_only_await_a_new_nodes_secrets(site):
     latest = site.latest
     part = latest.simulated_processors
     keyring = load_keyring(site.layout(latest.parts[part].standby), part)
-    assert first_awaited(latest, {part: keyring}) == {part: latest.revision.number}
+    lacks = marks.lacking(latest, marks.of(needs := marks.needed(latest, {part: keyring})))
+    assert marks.first_awaited(latest, needs, lacks) == {part: latest.revision.number}

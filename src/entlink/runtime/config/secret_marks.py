@@ -9,6 +9,7 @@ import hashlib
 import hmac
 import os
 from collections.abc import Iterable, Mapping
+from itertools import chain
 
 from msgspec import json, msgpack
 
@@ -55,13 +56,12 @@ def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyri
 
 
 def of(needs: Mapping[str, Keyring]) -> dict[str, bytes]:
-    """By part, the marks of what `needed` has returned."""
+    """By part, the marks of what `needed` has returned. Their order shows a rotation's phase."""
     found = {}
     for part, keyring in needs.items():
-        tuples = *keyring.shared.values(), *keyring.token_digests.values()
-        certificates = [each.certificate.encode() for each in keyring.identities]
-        marks = {mark(secret) for secrets in (*tuples, certificates) for secret in secrets}
-        found[part] = b"".join(sorted(marks))
+        tuples = [at[key] for at in (keyring.shared, keyring.token_digests) for key in sorted(at)]
+        tuples.append(tuple(each.certificate.encode() for each in keyring.identities))
+        found[part] = b"".join(map(mark, chain.from_iterable(tuples)))
     return found
 
 
