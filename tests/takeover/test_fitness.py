@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from entlink import Client
-from entlink.runtime.config import changes, load_usable_keyring, versions
+from entlink.runtime.config import changes, versions
 from entlink.runtime.config import secret_marks as marks
 from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.hosts_keys import HostsKeys
@@ -115,7 +115,7 @@ def test_what_awaits_its_secrets_is_not_taken_for_removed(site, tmp_path):
         site.layout(A).secrets("a").write_bytes(old)
         site.running[A].reload()
         network = site.latest
-        config = node_config(network, "a", load_usable_keyring(site.layout(A), network, "a"))
+        config = node_config(network, "a", marks.load_usable_keyring(site.layout(A), network, "a"))
         assert "carol" in config.applications and len(config.links) == 2
         assert not is_admitted(site.first.credential("a", "carol"))
         eventually(lambda: "a" in site.board.notices().reports[A].lacks)

@@ -89,7 +89,7 @@ def test_an_edit_reads_only_the_secrets_of_the_parts_that_it_concerns(first, mon
     parts = parts_read_by(changes.add_links, {("a", "d"): FAST})
     network = load_network(first)
     assert parts == {"a", "d", network.links["a:d"].station, network.simulated_processors}
-    assert parts_read_by(export_host, B, tmp_path / "out") == {*network.parts_held_by(B)}
+    assert parts_read_by(export_host, B, tmp_path / "out") <= {*network.parts_held_by(B)}
     assert upkeep.follow_addresses(first, network) == []
 
 

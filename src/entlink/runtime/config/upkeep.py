@@ -120,10 +120,10 @@ def _purge_rotation(
     """With take-over, a removed link's secret stems from its former one, and rotates on."""
     if (rotation := load_rotation(layout)) is None:
         return
-    fresh, present, used = rotation.fresh, network.parts, set[str]().union(*keys.values())
+    fresh, present = rotation.fresh, network.parts
     kept = Vault(dict(fresh.keyrings), dict(fresh.tokens))
     for part in among(fresh.keyrings, parts):
-        keyring, tokens = kept.keyrings.pop(part), kept.tokens.pop(part, None)
+        keyring, tokens, used = kept.keyrings.pop(part), kept.tokens.pop(part, None), keys[part]
         links = links_at(part, network.removals) if network.takeover else ()
         shared = {removed_key(link): derived_for_removal(keyring, link) for link in links}
         if part in present:
