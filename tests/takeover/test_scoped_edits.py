@@ -52,7 +52,7 @@ def edit_at_random(layout, rng):
         lambda: changes.renew_application(layout, app, [node]),
         lambda: changes.remove_application(layout, app, [node]),
         lambda: changes.use_drivers(layout, link, changes.Drivers("simulator", None, {})),
-        lambda: rotate(layout, rng.choice(list(Phase))),
+        lambda: (rotate(layout, rng.choice(list(Phase))), upkeep.purge(layout, network)),
     ]
     with suppress(NetworkError):
         rng.choice(edits)()

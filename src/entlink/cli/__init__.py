@@ -72,6 +72,7 @@ COMMANDS = {
         "search": "search seeds of the virtual cluster for a broken promise",
     },
 }
+_BRIEF = "init", "app", "link", "export", "rotate"
 EXIT_ERROR = 2
 CLIENT_ONLY = (
     "this command needs entlink's module in C, which a client-only install lacks; "
@@ -91,6 +92,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     if argv is None and os.getpid() == 1:
         # A container's first process gets only the signals for which it has a handler.
         signal.signal(signal.SIGTERM, lambda number, _: os._exit(128 + number))
+    if argv is None and name in _BRIEF:
+        gc.disable()  # Collections would keep walking through a large network's entries.
     try:
         try:
             return _run(name, arguments)

@@ -81,17 +81,17 @@ def shared_keys(
     network: Network, parts: Container[str] | None = None
 ) -> list[tuple[str, str, str]]:
     """Each shared secret's key, with the two parts that have it. One must be among the `parts`."""
-    keys = []
+    keys, wanted = [], network.parts if parts is None else parts
     for link, entry in network.links.items():
         lead, _, follower = link.partition(":")
         station, devices = entry.station, entry.devices
-        if parts is None or devices or lead in parts or follower in parts or station in parts:
+        if devices or lead in wanted or follower in wanted or station in wanted:
             keys.append((peer_key(link), lead, follower))
             keys += [(station_key(link, end), end, station) for end in (lead, follower)]
             keys += [(device_key(link, end), end, device) for end, device in devices.items()]
     keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
-    keys += processor_keys(network) + recorder_keys(network)
-    return [each for each in keys if parts is None or each[1] in parts or each[2] in parts]
+    keys += processor_keys(network, wanted) + recorder_keys(network, wanted)
+    return [each for each in keys if each[1] in wanted or each[2] in wanted]
 
 
 def load_keyring(layout: Layout, part: str) -> Keyring:

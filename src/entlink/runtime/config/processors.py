@@ -1,6 +1,6 @@
 """Which part is each node's processor, and the secrets and configuration that follow from that."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 
 from entlink.model.config import Address, ProcessorEnd, ServedNode
 from entlink.model.incarnations import Parties
@@ -40,19 +40,19 @@ def can_move(network: Network, link: str, node: str) -> bool:
     return is_simulated and all(processor_of(network, end) == part for end in ends_of(link))
 
 
-def processor_keys(network: Network) -> list[tuple[str, str, str]]:
-    """Returns each secret's key, with the two parts that have it."""
+def processor_keys(network: Network, wanted: Container[str]) -> list[tuple[str, str, str]]:
+    """Returns each secret's key, with the two parts that have it, if one of them is `wanted`."""
     simulator = network.simulated_processors
     keys = [
         (processor_key(node), node, part)
         for node, entry in network.nodes.items()
-        if (part := entry.processor_part or simulator)
+        if (part := entry.processor_part or simulator) and (node in wanted or part in wanted)
     ]
     if simulator:
         keys += [
             (parcel_key(link), entry.station, simulator)
             for link, entry in network.links.items()
-            if not entry.devices
+            if not entry.devices and (entry.station in wanted or simulator in wanted)
         ]
     return keys
 

@@ -30,6 +30,7 @@ from entlink.runtime.config.network_file import (
     is_settled,
     load_network,
     mark_settled,
+    parsed_once,
     peek_network,
     save_network,
 )
@@ -146,6 +147,7 @@ def _try_to_publish(
     if not _append(board, version, head):
         return None
     versions.keep(layout, version, version.data)
+    parsed_once(version.data, "", lambda *_: network)  # The command will look at it again.
     return version
 
 

@@ -8,7 +8,7 @@ import hashlib
 import hmac
 import itertools
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from urllib.parse import urlsplit
 
 from entlink.model.config import RecorderConfig
@@ -34,13 +34,16 @@ def recorder_key(part: str, other: str) -> str:
     return f"recorder/{part}/{other}" if part < other else f"recorder/{other}/{part}"
 
 
-def recorder_keys(network: Network) -> list[tuple[str, str, str]]:
-    """Returns each secret's key, with the two parts that have it."""
+def recorder_keys(
+    network: Network, wanted: Container[str] | None = None
+) -> list[tuple[str, str, str]]:
+    """Returns each secret's key, with the two parts that have it, if one of them is `wanted`."""
     pairs = itertools.chain(
         itertools.product(network.nodes, network.recorders),
         itertools.combinations_with_replacement(network.recorders, 2),
     )
-    return [(recorder_key(part, other), part, other) for part, other in pairs]
+    own = (pair for pair in pairs if wanted is None or pair[0] in wanted or pair[1] in wanted)
+    return [(recorder_key(part, other), part, other) for part, other in own]
 
 
 def token(secret: bytes, incarnation: int = 0) -> str:

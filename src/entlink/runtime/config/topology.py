@@ -30,7 +30,8 @@ Links = Mapping[tuple[str, str], Calibration]
 def add_links(network: Network, links: Links, host: str | None) -> None:
     fixed = {name: node.host for name, node in network.nodes.items()}
     hosts = [host] if host else list(fixed.values())
-    placed = placement.place((link_name(*ends) for ends in links), hosts, fixed)
+    growing = [link_name(*ends) for ends in links if not fixed.keys() >= {*ends}]
+    placed = placement.place(growing, hosts, fixed) if growing else {}
     for ends, calibration in links.items():
         _add_link(network, ends, calibration, placed)
 
