@@ -466,8 +466,11 @@ def _save_secrets(
     files.remove([layout.settled_mark])
     has_new_nodes = not network.nodes.keys() <= before.nodes.keys()  # Their IDs top all others.
     old = load_keyrings(layout, among(before.parts, None if has_new_nodes else parts))
-    is_upgrade = before.takeover and not before.recorders
-    given = recorders.first_secrets(network, hosts_keys.read_keys(layout)[0]) if is_upgrade else {}
+    given = {}
+    if before.takeover and not before.recorders:
+        root = hosts_keys.read_keys(layout)[0]
+        for key, *_ in recorders.recorder_keys(network, network.parts):
+            given[key] = recorders.first_secret(key, root)
     vault = issue_secrets(network, os.urandom, old, renewed, given, parts)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)

@@ -48,8 +48,8 @@ def _excerpt(
         near |= {simulator, *network.recorders, *(at.processor_part for at in nodes.values())}
     tables = {table: _only(getattr(network, table), sorted(near)) for table in _BY_PART}
     tables |= {table: _only(getattr(network, table), [*links, *removed]) for table in _BY_LINK}
-    if simulator:  # A station only shares secrets with it, wherever it is.
-        tables["processors"].setdefault(simulator, HardwareEntry("", 1))
+    if simulator and simulator not in near:  # A station only shares secrets with it.
+        tables["processors"][simulator] = HardwareEntry(network.hardware[part].host, 1)
     marks = _only(network.secret_marks, [part])
     return replace(
         network, nodes=nodes, links=own, hosts={}, retired_keys=(), secret_marks=marks, **tables

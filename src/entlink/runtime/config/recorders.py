@@ -34,15 +34,13 @@ def recorder_key(part: str, other: str) -> str:
     return f"recorder/{part}/{other}" if part < other else f"recorder/{other}/{part}"
 
 
-def recorder_keys(
-    network: Network, wanted: Container[str] | None = None
-) -> list[tuple[str, str, str]]:
+def recorder_keys(network: Network, wanted: Container[str]) -> list[tuple[str, str, str]]:
     """Returns each secret's key, with the two parts that have it, if one of them is `wanted`."""
     pairs = itertools.chain(
         itertools.product(network.nodes, network.recorders),
         itertools.combinations_with_replacement(network.recorders, 2),
     )
-    own = (pair for pair in pairs if wanted is None or pair[0] in wanted or pair[1] in wanted)
+    own = (pair for pair in pairs if pair[0] in wanted or pair[1] in wanted)
     return [(recorder_key(part, other), part, other) for part, other in own]
 
 
@@ -77,10 +75,9 @@ def share_a_host(network: Network) -> bool:
     return is_one and len(hosts) > 1 and not any(at.database for at in entries)
 
 
-def first_secrets(network: Network, hosts_key: bytes) -> dict[str, bytes]:
+def first_secret(key: str, hosts_key: bytes) -> bytes:
     """With take-over, a network from before 0.6.0 derives these, so its hosts need no export."""
-    keys = (key for key, *_ in recorder_keys(network))
-    return {key: hmac.digest(hosts_key, f"first {key}".encode(), "sha256") for key in keys}
+    return hmac.digest(hosts_key, f"first {key}".encode(), "sha256")
 
 
 def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, RecorderConfig]:

@@ -24,7 +24,7 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.processors import processor_key
-from entlink.runtime.config.recorders import first_secrets, recorder_key, recorder_keys
+from entlink.runtime.config.recorders import first_secret, recorder_key, recorder_keys
 
 FORMER_DIGITS = 16
 _MARK_BYTES = 4
@@ -119,14 +119,17 @@ def with_first_secrets(
 ) -> dict[str, Keyring]:
     """The keyrings that gain recorders' secrets which the version names, and a host can derive."""
     gained: dict[str, Keyring] = {}
-    pairs = {key: {*pair}.intersection(parts) for key, *pair in recorder_keys(network)}
     new = Keyring(exported_with=network.revision.number)
     named = {part: _named(network, part) for part in parts}
-    for key, secret in (each for at in hosts_keys for each in first_secrets(network, at).items()):
-        for part in (part for part in pairs[key] if mark(secret) in named[part]):
+    for key, *pair in recorder_keys(network, named):
+        for part in filter(named.__contains__, pair):
             had = keyrings.get(part, None if part in network.nodes else new)
-            if had and key not in had.shared:
-                gained.setdefault(part, copy.deepcopy(had)).shared[key] = (secret,)
+            if had is None or key in had.shared:
+                continue
+            for secret in (first_secret(key, each) for each in hosts_keys):
+                if mark(secret) in named[part]:
+                    gained[part] = gained.get(part) or copy.deepcopy(had)
+                    gained[part].shared[key] = (secret,)
     return gained
 
 

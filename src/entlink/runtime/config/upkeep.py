@@ -170,8 +170,8 @@ def tidy_up(layout: Layout, network: Network) -> None:
 
 def drop_stale_holds(layout: Layout, network: Network) -> None:
     """Those of a node that has left this folder would hold it, or a namesake, on its return."""
-    here = {name for name, node in network.nodes.items() if layout.is_for(node.host)}
-    files.remove(hold for hold in layout.holds() if hold.stem not in here)
+    nodes = {hold: network.nodes.get(hold.stem) for hold in layout.holds()}
+    files.remove(hold for hold, node in nodes.items() if not (node and layout.is_for(node.host)))
 
 
 def follow_addresses(layout: Layout, network: Network, parts: Set[str] | None = None) -> list[str]:
