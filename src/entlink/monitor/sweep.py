@@ -15,6 +15,7 @@ from msgspec import msgpack
 
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.turns import Turns
 from entlink.wire.client_messages import Report
 
 NODES_PER_PROCESS = 60
@@ -44,26 +45,17 @@ def sweep(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, R
 
 
 def _ask(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Reading]:
-    """Nodes that share a machine would time out in each other's way, if all were asked at once.
-
-    A node that is slow to answer leaves its place to two others, so silent ones cost little time.
-    """
-
-    async def ask_in_turn(node: str, places: asyncio.Semaphore) -> Reading:
+    async def ask_in_turn(node: str) -> Reading:
         async with aclosing(NodeProbe(layout, node, timeout_s)) as probe:
             if silence := await probe.locate():
                 return silence
-            async with places:
-                asking = asyncio.create_task(probe.inspect_afresh())
-                await asyncio.wait([asking], timeout=_SLOW_S)
-                if not asking.done():
-                    places.release()
-            return await asking
+            async with turns.turn():
+                return await probe.inspect_afresh()
 
     async def ask_all() -> list[Reading]:
-        places = asyncio.Semaphore(_AT_ONCE)
-        return await asyncio.gather(*(ask_in_turn(node, places) for node in nodes))
+        return await asyncio.gather(*map(ask_in_turn, nodes))
 
+    turns = Turns(_AT_ONCE, _SLOW_S, grows=True)
     return dict(zip(nodes, asyncio.run(ask_all()), strict=True))
 
 

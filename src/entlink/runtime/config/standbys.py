@@ -70,14 +70,16 @@ def _choose(network: Network, names: list[str]) -> None:
         neighbours[lead].append(follower)
         neighbours[follower].append(lead)
     wards = Counter((name in network.nodes, at.host, at.standby) for name, at in parts.items())
+    totals = Counter(at.standby for at in parts.values())
     for name in names:
         part, is_node = parts[name], name in network.nodes
         others = [host for host in network.hosts if host != part.host]
         hosts = [host for host in others if network.hosts[host].is_spare] or others
         beside = Counter(parts[other].host for other in neighbours[name])
-        ranked = ((beside[host], wards[is_node, part.host, host], host) for host in hosts)
+        ranked = ((beside[at], wards[is_node, part.host, at], totals[at], at) for at in hosts)
         *_, part.standby = min(ranked, default=(0, 0, ""))
         wards[is_node, part.host, part.standby] += 1
+        totals[part.standby] += 1
 
 
 def _check_ports(network: Network) -> None:

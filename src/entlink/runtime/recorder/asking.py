@@ -36,6 +36,7 @@ class RecorderLine:
         self.health = Health()
         self.close = line.close
         self._line = line
+        self._failure: NoStore | None = None
         self._silence_s = max(timeout_s, LEAST_SILENCE_S)
 
     @classmethod
@@ -67,6 +68,8 @@ class RecorderLine:
 
     async def ask(self, request: lines.Request, kind: type[T]) -> T:
         """After `NoStore` the connection is closed. A bad question raises a `NetworkError`."""
+        if self._failure:
+            raise self._failure
         try:
             self._line.send(msgpack.encode(request))
             while not (data := await self._line.receive(lines.MAX_RESPONSE_BYTES, self._silence_s)):
@@ -82,7 +85,9 @@ class RecorderLine:
         if isinstance(response, Failure) and response.is_bad_question:
             raise NetworkError(response.message)
         self.close()
-        raise NoStore(f"{self.name}: {getattr(response, 'message', 'its answer makes no sense')}")
+        why = getattr(response, "message", "its answer makes no sense")
+        self._failure = NoStore(f"{self.name}: {why}")
+        raise self._failure
 
 
 async def call_all(

@@ -7,7 +7,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import closing, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar, cast
@@ -21,6 +21,7 @@ from entlink.runtime.config import recorders
 from entlink.runtime.recorder import lines
 from entlink.runtime.recorder.keeper import Keeper, now_s
 from entlink.runtime.recorder.settings import Settings
+from entlink.runtime.turns import Turns
 from entlink.wire import recording
 from entlink.wire.recording import (
     AskName,
@@ -37,6 +38,7 @@ COMMITS_SHARE = 0.005
 LEAST_COMMIT_GAP_S = 0.02
 KEEP_HOUSE_EVERY_S = 5
 DIAL_WITHIN_S = 10
+DIALS_AT_ONCE, SLOW_DIAL_S = 16, 1
 REDIAL_S = 0.05, 2
 """The pause grows with the time for which the node has been away."""
 WARN_AFTER_S = 10
@@ -87,6 +89,7 @@ class Shipping:
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
         self._is_urgent = asyncio.Event()
+        self._dials = Turns(DIALS_AT_ONCE, SLOW_DIAL_S)
         self._proving = asyncio.Lock()
         self._hurries = 0  # under way. Each ends with a proof, for which it may know more.
         self.configure(settings)
@@ -192,12 +195,17 @@ class Shipping:
 
     async def _converse(self, node: str, contact: _Contact, names: BackgroundResolver) -> None:
         name, secrets = self._settings.name, self._settings.secrets_with(node)
-        async with asyncio.timeout(DIAL_WITHIN_S):
-            line, secret = await lines.dial(names, name, secrets, tls=contact.address[2])
-        token = recorders.token(secret, self._settings.network.incarnation(name).number)
-        with closing(line):
-            hello = await self._call(lambda core: core.hello(node, name, token))
-            _write(line, hello)
+        token_of = partial(
+            recorders.token, incarnation=self._settings.network.incarnation(name).number
+        )
+        with ExitStack() as stack:
+            async with self._dials.turn():
+                async with asyncio.timeout(DIAL_WITHIN_S):
+                    line, secret = await lines.dial(names, name, secrets, tls=contact.address[2])
+                stack.callback(line.close)
+                _write(
+                    line, await self._call(lambda core: core.hello(node, name, token_of(secret)))
+                )
             contact.line, contact.is_garbled = line, False
             try:
                 while (data := await line.reader.readline()).endswith(b"\n"):
