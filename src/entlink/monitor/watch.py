@@ -243,7 +243,8 @@ class Watcher:
 
     async def _read(self, node: str, probe: NodeProbe, last: Report | None) -> Reading:
         """If a hub is silent, only its neighbours can tell which of its links still serve."""
-        if last and probe.incarnation < self._network.incarnation(node).number:
+        number = self._network.incarnation(node).number
+        if last and any(link.incarnation < number for link in last.links):
             await probe.aclose()  # The replaced process may still answer.
         is_witness = not self._hubs.keys().isdisjoint(self._neighbours[node])
         reading = await (probe.inspect_afresh() if is_witness else self._inspect(node, probe))
