@@ -16,6 +16,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.monitor import sweep
 from entlink.monitor.events import Events
 from entlink.runtime import linux
+from entlink.runtime.config.layout import Layout
 from entlink.wire import client_messages as wire
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
@@ -124,19 +125,21 @@ def test_several_processes_give_the_readings_that_one_would(cluster):
 
 
 @pytest.mark.parametrize(("slow_s", "most"), [(3600, sweep._AT_ONCE), (0, 50)])
-def test_only_a_few_nodes_are_asked_at_once_unless_they_are_slow(monkeypatch, slow_s, most):
+def test_only_a_few_nodes_are_asked_at_once_unless_they_are_slow(
+    monkeypatch, tmp_path, slow_s, most
+):
     asked, counts = set(), []
 
-    async def ask(layout, node, question, timeout_s):
-        asked.add(node)
+    async def ask(probe):
+        asked.add(probe.node)
         counts.append(len(asked))
         for _ in range(100):
             await asyncio.sleep(0)
-        asked.remove(node)
+        asked.remove(probe.node)
 
-    monkeypatch.setattr(sweep, "ask", ask)
+    monkeypatch.setattr(sweep.NodeProbe, "inspect_afresh", ask)
     monkeypatch.setattr(sweep, "_SLOW_S", slow_s)
-    assert len(sweep.sweep(None, range(50), 1)) == 50
+    assert len(sweep.sweep(Layout(tmp_path), [*map(str, range(50))], 1)) == 50
     assert max(counts) == most
 
 

@@ -50,6 +50,7 @@ def _excerpt(
     tables |= {table: _only(getattr(network, table), [*links, *removed]) for table in _BY_LINK}
     if simulator and simulator not in near:  # A station only shares secrets with it.
         tables["processors"][simulator] = HardwareEntry(network.hardware[part].host, 1)
+    tables["limits"] = _only(network.limits, nodes[part].applications if part in nodes else ())
     marks = _only(network.secret_marks, [part])
     return replace(
         network, nodes=nodes, links=own, hosts={}, retired_keys=(), secret_marks=marks, **tables
