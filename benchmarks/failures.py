@@ -223,14 +223,14 @@ class Stage:
         since_s = time.monotonic()
         act()
         gap_s = max(0.005, len(links) / 500)  # The probes must not overload a node.
-        times = sorted(await asyncio.gather(*(self._probe(*each, gap_s) for each in links)))
+        times = sorted(await asyncio.gather(*(self.probe(*each, gap_s) for each in links)))
         first, median, last = (t - since_s for t in (times[0], statistics.median(times), times[-1]))
         print(f"  {name}: {len(links)} links, {first:.2f} to {last:.2f} s, median {median:.2f}")
         await asyncio.sleep(1)
         self.note("from each fault until 1 s after its end", since_s)
         return last
 
-    async def _probe(self, node, peer, gap_s):
+    async def probe(self, node, peer, gap_s):
         await asyncio.sleep(0.01)  # A signal takes a moment.
         orders, placed_s, give_up_s = [], 0, time.monotonic() + PATIENCE_S
         while time.monotonic() < give_up_s:
@@ -341,6 +341,8 @@ def fill_archive(folder, node, orders):
 
 async def hub(stage):
     site, peers, orders = stage.site, [peer for _, peer in stage.links], stage.args.archive
+    await asyncio.gather(*(stage.probe(peer, HUB, 1) for peer in peers))  # Each needs an order.
+    await asyncio.sleep(STABLE_NS / 1e9)
     for part in (HUB, *peers):
         site.stop(part)
     for peer in peers:

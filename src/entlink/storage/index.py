@@ -9,12 +9,13 @@ import struct
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import starmap
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
 from entlink._native import partition
+from entlink.model.time import NEVER
 from entlink.storage.interface import NOTE, ArchivedOrder
 
 Row = tuple[int, ArchivedOrder]
@@ -118,15 +119,13 @@ class LinkIndex(Struct, array_like=True):
             self.items[at:at] = _POSITIONED.pack(position, place)
 
     def extend(self, other: "LinkIndex") -> None:
-        if other._position_at(0) >= self.highest:
-            self.items += other.items
-            self.highest = other.highest
-        else:
-            start = self._offset_after(other._position_at(0))
-            stop = self._offset_after(other.highest)
-            both = _POSITIONED.iter_unpack(self.items[start:stop] + other.items)
-            self.items[start:stop] = b"".join(starmap(_POSITIONED.pack, sorted(both)))
-            self.highest = max(self.highest, other.highest)
+        """Insert run by run, as each file of a copied archive has both old and new positions."""
+        own, new, start = self.items, other.items, 0
+        while start < len(new):
+            at = _offset_past(own, _POSITIONED.unpack_from(new, start))
+            stop = _offset_past(new, _POSITIONED.unpack_from(own, at)) if at < len(own) else NEVER
+            own[at:at], start = new[start:stop], stop
+        self.highest = max(self.highest, other.highest)
 
     def after(self, position: int) -> Iterator[tuple[int, int]]:
         """Each later position, with its place."""
@@ -148,12 +147,16 @@ class LinkIndex(Struct, array_like=True):
         _trim(self.items, _POSITIONED, floor)
 
     def _offset_after(self, position: int) -> int:
-        offsets = range(0, len(self.items), _POSITIONED.size)
-        return bisect_right(offsets, position, key=self._position_at) * _POSITIONED.size
+        return _offset_past(self.items, (position + 1,))
 
     def _position_at(self, offset: int) -> int:
         position: int = _POSITIONED.unpack_from(self.items, offset)[0]
         return position
+
+
+def _offset_past(items: bytearray, item: tuple[int, ...]) -> int:
+    offsets, read = range(0, len(items), _POSITIONED.size), partial(_POSITIONED.unpack_from, items)
+    return bisect_right(offsets, item, key=read) * _POSITIONED.size
 
 
 class IndexBatch(NamedTuple):

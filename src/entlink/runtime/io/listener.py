@@ -169,7 +169,8 @@ class ClientListener(metaclass=Slotted):
         self._lingering: deque[tuple[int, _Connection]] = deque()
         self._gone: list[int] = []
         self._handshakers: list[SideThread[_Answered]] = []
-        self._spare_handshakes = min(MAX_HANDSHAKE_THREADS, len(os.sched_getaffinity(0)) // 2 or 1)
+        cpus = os.sched_getaffinity(os.getppid())  # It may have pinned this node until it is busy.
+        self._spare_handshakes = min(MAX_HANDSHAKE_THREADS, len(cpus) // 2 or 1)
         self.wake_at = NEVER
         """When to call `tidy`."""
 

@@ -252,7 +252,7 @@ class _Generator:
                 self._release_late[(now - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
         for _ in range(WITHHELD_PER_PASS):
-            if not due or due[-1][0] > now:
+            if not due or not due[-1][0] <= now < deadlines.earliest:
                 break
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
