@@ -33,6 +33,8 @@ from entlink.wire.client_messages import (
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
 AMPLE_SEATS = 2048
+_CROWD = 256
+"""The work of greeting so many more clients does not count towards the cost of orders."""
 _PLACE_KEPT_NS = 5 * SECOND
 _REPLACED = Error("busy", "this client has connected again")
 
@@ -84,6 +86,7 @@ class Clients(metaclass=Slotted):
         """Each other worker has answered so many while this one stood still."""
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
+        self._load, self._most = load, 0
         self.lags = Lags(self._by_app, load)
         self.waits = WaitHistogram()
         """How long fulfilled stored orders took on all links, including removed ones."""
@@ -100,6 +103,9 @@ class Clients(metaclass=Slotted):
         connection = ClientConnection(number, self.outbox, made_at, now)
         self.connections[number] = connection
         self.strangers[connection] = now + HELLO_WITHIN_NS
+        if len(self.connections) >= self._most + _CROWD:  # Churn alone is never excused.
+            self._most += _CROWD
+            self._load.note_recovery(now + SECOND)
 
     def forget(self, connection: ClientConnection) -> None:
         connection.close()
