@@ -10,6 +10,7 @@ from entlink.client.groups import gathering
 from entlink.lab.virtual.application import LIMITS
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Span, Timing
+from entlink.link.load import Load
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.node.connection import ClientConnection
@@ -168,3 +169,13 @@ def test_a_crowd_of_slow_clients_is_pinged_a_few_at_a_time(apps, monkeypatch):
     count = len({each.client for _, each in pinged})
     assert 55 <= count <= 75 if apps == 1 else count >= len(crowd)  # One application is sampled.
     assert max(Counter(at // (10 * MS) for at, _ in pinged).values()) <= 90
+
+
+def test_greeting_a_crowd_is_excused_but_no_churn_is(monkeypatch):
+    excuses, cluster = [], Cluster([link()])
+    monkeypatch.setattr(Load, "note_recovery", lambda _, until: excuses.append(until))
+    for _ in range(3):
+        for number in range(600):  # Each replaces the earlier connection of that client.
+            RawClient(cluster, "a", "app", f"c{number}")
+            cluster.run(0.001)
+        assert len(excuses) == 2
