@@ -37,7 +37,7 @@ def test_a_call_that_does_not_wait_returns_but_writes_nothing_until_on_event_is_
     with stuck_client() as (client, go_on, lines):
         ask = lambda: client.session.ask(wire.GetLinks, entlink.now_ns())  # noqa: E731
         assert in_background(lambda: client._act(ask))() is None
-        assert client.session.has_data
+        assert client.session.outbox.due_at == 0
         go_on.set()
         assert type(decode(lines.readline())) is wire.GetLinks
 

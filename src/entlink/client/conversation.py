@@ -178,10 +178,6 @@ class Conversation:
         return self.events.popleft() if self.events else None
 
     @property
-    def has_data(self) -> bool:
-        return not self._out.due_at
-
-    @property
     def connected(self) -> bool:
         return self._out.welcomed
 

@@ -15,7 +15,6 @@ from typing import NamedTuple
 from msgspec import Struct, msgpack
 
 from entlink._native import partition
-from entlink.model.time import NEVER
 from entlink.storage.interface import NOTE, ArchivedOrder
 
 Row = tuple[int, ArchivedOrder]
@@ -120,10 +119,10 @@ class LinkIndex(Struct, array_like=True):
 
     def extend(self, other: "LinkIndex") -> None:
         """Insert run by run, as each file of a copied archive has both old and new positions."""
-        own, new, start = self.items, other.items, 0
+        own, new, read, start = self.items, other.items, _POSITIONED.unpack_from, 0
         while start < len(new):
-            at = _offset_past(own, _POSITIONED.unpack_from(new, start))
-            stop = _offset_past(new, _POSITIONED.unpack_from(own, at)) if at < len(own) else NEVER
+            at = _offset_past(own, read(new, start))
+            stop = _offset_past(new, read(own, at)) if at < len(own) else len(new)
             own[at:at], start = new[start:stop], stop
         self.highest = max(self.highest, other.highest)
 
@@ -135,7 +134,7 @@ class LinkIndex(Struct, array_like=True):
     def position_of(self, place: int) -> int | None:
         size = _POSITIONED.size
         found = _aligned(self.items, _PLACE.pack(place), size, size - _PLACE.size)
-        return next(map(self._position_at, found), None)
+        return next((_POSITIONED.unpack_from(self.items, at)[0] for at in found), None)
 
     def is_filed_again(self, position: int, place: int) -> bool:
         """Whether a later place has the entry of this position."""
@@ -148,10 +147,6 @@ class LinkIndex(Struct, array_like=True):
 
     def _offset_after(self, position: int) -> int:
         return _offset_past(self.items, (position + 1,))
-
-    def _position_at(self, offset: int) -> int:
-        position: int = _POSITIONED.unpack_from(self.items, offset)[0]
-        return position
 
 
 def _offset_past(items: bytearray, item: tuple[int, ...]) -> int:
