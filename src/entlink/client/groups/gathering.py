@@ -418,6 +418,12 @@ class Gathering:
 
 def checked(receivers: Sequence[tuple[str, str]], terms: Terms) -> tuple[dict[str, str], Terms]:
     """Each peer's receiver, and the terms as a node would read them."""
+    for peer, receiver in (by_peer := _by_peer(receivers)).items():
+        terms = check(wire.Order("-", peer, receiver, terms, 0, now=0)).terms
+    return by_peer, terms
+
+
+def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
     try:
         listed = list(receivers)
         by_peer = dict(listed)
@@ -427,9 +433,7 @@ def checked(receivers: Sequence[tuple[str, str]], terms: Terms) -> tuple[dict[st
         raise InvalidRequest(f"a group needs 1 to {MAX_LINKS} pairs of a peer and its receiver")
     if len(by_peer) < len(listed):
         raise InvalidRequest("a group can have only one set on each link")
-    for peer, receiver in by_peer.items():
-        terms = check(wire.Order("-", peer, receiver, terms, 0, now=0)).terms
-    return by_peer, terms
+    return by_peer
 
 
 def _start_of(leg: Leg) -> int:
