@@ -12,6 +12,7 @@ from entlink.client import following
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.runtime.config.addresses import free_ports
+from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S
 
 HOST, STANDBY = "127.0.0.1", "127.0.9.2"
@@ -198,3 +199,16 @@ def test_clients_of_many_nodes_knock_in_turn_and_all_follow(monkeypatch):
             await until(lambda: all(session.client_id in new.clients for session in sessions))
 
     asyncio.run(play())
+
+
+def test_an_answered_knock_ends_the_wait_of_the_next():
+    async def main():
+        street, loop = following._Street(), asyncio.get_running_loop()
+        await street.await_turn()
+        began_s = loop.time()
+        loop.call_later(0.02, street.hurry)
+        await street.await_turn()
+        return loop.time() - began_s
+
+    with asyncio.Runner(loop_factory=SkippingLoop) as runner:
+        assert runner.run(main()) == pytest.approx(0.02, abs=0.005)

@@ -43,20 +43,20 @@ class _Street:
     def __init__(self) -> None:
         self.doors = WeakValueDictionary[tuple[str, int], "_Door"]()
         self.sessions: set[Session] = set()
-        self._turn = asyncio.Lock()
+        self._turn, self._news = asyncio.Lock(), asyncio.Future[None]()
         self._now_s = asyncio.get_running_loop().time
         self._knocked_at_s = self._hurried_until_s = -math.inf
 
     def hurry(self) -> None:
         self._hurried_until_s = self._now_s() + _HURRY_FOR_S
+        self._news.cancel()  # The next knock may already be waiting out a calm gap.
 
     async def await_turn(self) -> None:
         async with self._turn:
-            is_calm = self._now_s() > self._hurried_until_s and all(
-                s.connected for s in self.sessions
-            )
+            now_s, self._news = self._now_s(), asyncio.Future()
+            is_calm = now_s > self._hurried_until_s and all(s.connected for s in self.sessions)
             gap_s = _CALM_GAP_S if is_calm else _HURRIED_GAP_S
-            await asyncio.sleep(max(self._knocked_at_s + gap_s - self._now_s(), 0))
+            await asyncio.wait([self._news], timeout=self._knocked_at_s + gap_s - now_s)
             self._knocked_at_s = self._now_s()
 
 
