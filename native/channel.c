@@ -94,7 +94,6 @@ static PyObject *take_messages(Channel *self) {
         PyObject *message =
             encoded ? PyObject_CallFunctionObjArgs(self->decode, encoded, NULL) : NULL;
         Py_XDECREF(encoded);
-        if (message) ahead((uintptr_t)Py_TYPE(message));
         if (!message || PyList_Append(messages, message) < 0) Py_CLEAR(messages);
         Py_XDECREF(message);
     }

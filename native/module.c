@@ -69,8 +69,6 @@ static PyMethodDef functions[] = {
     METHOD("now_ns", now_ns_function, METH_NOARGS),
     METHOD("partition", partition, METH_VARARGS),
     METHOD("use_cipher", use_cipher, METH_VARARGS),
-    METHOD("ahead", ahead_of, METH_O),
-    METHOD("ahead_use", ahead_use, METH_O),
     METHOD("opens", opens, METH_FASTCALL),
     {0},
 };

@@ -39,8 +39,6 @@ bool port_send(PyObject *port, PyObject *datagrams, Ns now);
 PyObject *partition(PyObject *module, PyObject *arguments);
 PyObject *use_cipher(PyObject *module, PyObject *arguments);
 PyObject *opens(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
-PyObject *ahead_of(PyObject *, PyObject *), *ahead_use(PyObject *, PyObject *);
-void ahead(uintptr_t key), ahead_rest(void);
 Ns port_wake_at(PyObject *port);
 Ns reading(clockid_t clock);
 Ns now_ns(void);

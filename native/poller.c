@@ -62,7 +62,6 @@ static bool set_timer(Poller *self, Ns until, Ns sure_at, bool *is_due) {
 /* Returns how many events there are, besides the timer's, or -1 with an exception set. */
 static int sleep_once(Poller *self, int timeout_ms, struct epoll_event *events) {
     int ready, kept = 0;
-    ahead_rest();
     Py_BEGIN_ALLOW_THREADS
     ready = epoll_wait(self->epoll, events, MAX_EVENTS, timeout_ms);
     Py_END_ALLOW_THREADS
@@ -79,7 +78,6 @@ static int sleep_once(Poller *self, int timeout_ms, struct epoll_event *events) 
         memmove(events + 1, events, (size_t)i * sizeof event);
         events[0] = event;
     }
-    ahead(!kept ? 1 : events[0].data.fd == self->port_fd || !self->channels ? 2 : 3);
     return kept;
 }
 

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 import msgspec
 
-from entlink._native import ahead
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.names import MADE_UP, flow_of
 from entlink.model.slotted import Slotted
@@ -216,7 +215,6 @@ class ClientConnection(metaclass=Slotted):
                     self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
                 continue
             self.heard_at, self.pinged, stamp, kind = now, False, request.now, type(request)
-            ahead(kind)
             if stamp > self._stamp:
                 sent_at = self._sent_at + stamp - self._stamp
                 self._stamp, self._sent_at = stamp, sent_at if sent_at < now else now

@@ -189,8 +189,6 @@ class _Part:
         heap.give_back()
         is_recorder = self._name.startswith(RECORDER_PREFIX)
         gc.set_threshold(*[RECORDER_GC_THRESHOLD] if is_recorder else GC_THRESHOLDS)
-        from entlink._native import ahead_use
-        ahead_use(1 if is_node(self._name) else 2 if is_hardware(self._name) else 0)
         log.info("started", extra={"pid": os.getpid()})
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)

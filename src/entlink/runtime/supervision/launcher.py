@@ -68,15 +68,11 @@ class Launcher:
             rehearse = importlib.import_module(REHEARSAL).rehearse
             self._replaced_code = hot_code.gather(partial(rehearse, rounds=1))
             rehearse()
-            importlib.import_module(REHEARSAL).rehearse()
-        from entlink._native import ahead_use
-        ahead_use(0)
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
         if warden:
             warden.signal(signal.SIGTERM if self._grace_s else signal.SIGKILL)
-        ahead_use(-1)
         self._fleet.end_all(self._grace_s)
         if warden:
             warden.await_end()
