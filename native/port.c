@@ -117,13 +117,17 @@ static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
 }
 
 /* The subclass works out the arrival of a datagram that has waited, as the wall clock may jump. */
-static bool pass_on(Port *self, Batch *batch, int i, Ns *arrived_at) {
+static bool pass_on(Port *self, Batch *batch, int i, Ns *arrived_at, bool *has_clocks) {
     struct timespec wall;
     clock_gettime(CLOCK_REALTIME, &wall);
     Ns stamp = stamp_of(batch, i), waited_ns = wall.tv_sec * SECOND + wall.tv_nsec - stamp;
     if (waited_ns >= 0 && waited_ns < BRIEF_WAIT_NS) {
         *arrived_at = now_ns() - waited_ns * 9 / 10; /* The wall clock may be slewed. */
     } else {
+        if (!*has_clocks && !succeeded(PyObject_CallMethod((PyObject *)self, "_read_clocks", NULL)))
+            return false;
+        *has_clocks = true;
+        self->clocks_at = 0;
         PyObject *time = PyObject_CallMethod((PyObject *)self, "_arrival", "L", (long long)stamp);
         bool ok = time && read_time(time, arrived_at);
         if (!succeeded(time) || !ok) return false;
@@ -145,8 +149,10 @@ static PyObject *read_all(Port *self, PyObject *Py_UNUSED(nothing)) {
         int count = read_batch(self, &batch);
         if (count < 0) return NULL;
         if (!count) return tell_if_due(self, "_note_empty", began) ? PyLong_FromLongLong(now) : NULL;
+        bool has_clocks = false;
         for (int i = 0; i < count; i++)
-            if (!is_copy(&batch, i) && !pass_on(self, &batch, i, &arrived_at)) return NULL;
+            if (!is_copy(&batch, i) && !pass_on(self, &batch, i, &arrived_at, &has_clocks))
+                return NULL;
         if ((total += count) > MAX_DATAGRAMS_PER_TURN && arrived_at > began)
             return PyLong_FromLongLong(arrived_at);
     }

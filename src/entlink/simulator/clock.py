@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from functools import cache
 from hashlib import sha256
 from typing import Self
 
@@ -14,6 +15,7 @@ from entlink.system.clock import clock_name, former_clock_ahead_ns
 _BILLION = 1_000_000_000
 LATEST_START_NS = NEVER * 9 // 10
 """The year 2101, which leaves a clock 14 years to run. A later date is a wrong one."""
+_own_clock_name = cache(clock_name)
 
 
 class MachineClocks(Struct, frozen=True):
@@ -27,7 +29,7 @@ class MachineClocks(Struct, frozen=True):
 
     @classmethod
     def this_machine(cls) -> Self:
-        return cls(clock_name(), time.time_ns())
+        return cls(_own_clock_name(), time.time_ns())
 
 
 class LinkClock(Struct, frozen=True, array_like=True):

@@ -25,7 +25,6 @@ Every wire version signs its greetings alike, so that one can tell another from 
 
 import hmac
 import struct
-from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 from zlib import crc32
@@ -255,12 +254,13 @@ class Listener(Handshake):
         self, name: str, secrets: tuple[bytes, ...], random_bytes: Callable[[int], bytes]
     ) -> None:
         super().__init__(name, secrets, random_bytes)
-        self._knocks: deque[tuple[Greeting, bytes, int]] = deque(maxlen=_MAX_UNANSWERED_KNOCKS)
+        self._knocks: dict[tuple[bytes, bytes], tuple[int, int]] = {}
+        """What to echo, by secret and challenge. A knock that was repeated gets one answer."""
 
     def transmit(self, now: int, budget: RepeatBudget) -> list[bytes]:
         offers = [
-            self._greeting(secret, knock.challenge, now, (knock.stamp, receipt))
-            for knock, secret, receipt in self._knocks
+            self._greeting(secret, challenge, now, echo)
+            for (secret, challenge), echo in self._knocks.items()
         ]
         self._knocks.clear()
         if now >= self.wake_at:
@@ -269,7 +269,9 @@ class Listener(Handshake):
         return offers
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
-        self._knocks.append((greeting, secret, now))
+        self._knocks[secret, greeting.challenge] = greeting.stamp, now
+        if len(self._knocks) > _MAX_UNANSWERED_KNOCKS:
+            del self._knocks[next(iter(self._knocks))]
         challenges = greeting.session_id[:-_PROOF_BYTES]
         if challenges.endswith(self._challenge):
             for candidate in self.secrets:

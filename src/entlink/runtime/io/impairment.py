@@ -37,7 +37,7 @@ class Impairment:
         self._timeline = Timeline((f for f in faults if f.action in NETWORK_ACTIONS), start_ns)
         self._node = node
         self._rng = rng
-        self._active: tuple[Fault, ...] = ()
+        self._active: dict[str, list[Fault]] = {}  # by a name that their routes must have
         self._conditions: dict[Route, RouteConditions] = {}
         self._risk = 0.0
         self.spared = NEVER
@@ -79,9 +79,12 @@ class Impairment:
         return out
 
     def _follow_timeline(self, now: int) -> None:
-        self._active = self._timeline.active(now)
+        active, self._active = self._timeline.active(now), {}
+        for fault in active:
+            name = fault.target.strip("*>").replace(">", ":").partition(":")[0]
+            self._active.setdefault("" if fault.action == UNREACHABLE else name, []).append(fault)
         self._conditions.clear()
-        self._risk = 1 - math.prod([1 - f.value if f.action == "loss" else 0 for f in self._active])
+        self._risk = 1 - math.prod([1 - f.value if f.action == "loss" else 0 for f in active])
         self._draw_spared()
 
     def _draw_spared(self) -> None:
@@ -108,7 +111,8 @@ class Impairment:
     def _combine(self, route: Route) -> RouteConditions:
         spared = {"loss": 1.0, "duplicate": 1.0, "reorder": 1.0}
         delay_ms = 0.0
-        for fault in self._active:
+        names = dict.fromkeys(("", self._node or "", *route.nodes, *route.link.split(":")))
+        for fault in itertools.chain(*(self._active.get(name, ()) for name in names)):
             if fault.action == UNREACHABLE and fault.target == route.address[0]:
                 spared["loss"] = 0.0
             if not (route.classical and self._hits(fault, route)):

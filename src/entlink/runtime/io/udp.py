@@ -92,7 +92,7 @@ class StampedUdpPort(UdpPort):
         self._latest = read_clocks()
 
     def _arrival(self, stamp: int) -> int:
-        self._latest, self._clocks_at = read_clocks(), 0
+        """The clocks have been read since the datagram was."""
         return time_of(stamp, self._empty, self._latest)
 
     def _note_empty(self) -> None:

@@ -2,7 +2,6 @@
 
 import logging
 import secrets
-from heapq import heappop, heappush
 
 from entlink._native import RepeatBudget
 from entlink.model.slotted import Slotted
@@ -33,14 +32,9 @@ from entlink.station.station import Legacy
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
-MAX_ALARMS_PER_LINK = 8
-"""An alarm that was moved stays in the heap until it is due, or until there are this many."""
 _READS_PER_TURN = 16
 RETRY_NS = (50 * MS, 2 * SECOND)
 """The pause before a link is opened again doubles, within these bounds."""
-
-_Alarms = list[tuple[int, str]]
-"""A heap of times, each with its link."""
 
 log = logging.getLogger(__name__)
 
@@ -51,15 +45,13 @@ def conditions_of(faults: Timeline, link: str, now: int) -> HardwareConditions:
 
 
 class _Link:
-    __slots__ = ("alarm_at", "name", "rig", "setup", "wake_at")
+    __slots__ = ("name", "rig", "setup", "wake_at")
 
     def __init__(self, setup: Setup, rig: Rig) -> None:
         self.name = setup.config.link
         self.setup = setup
         self.rig = rig
-        self.wake_at = NEVER
-        self.alarm_at = NEVER
-        """For a herald, earlier by the head start."""
+        self.wake_at = 0
 
 
 class StationHost(CoreHost, metaclass=Slotted):
@@ -71,8 +63,10 @@ class StationHost(CoreHost, metaclass=Slotted):
         self._legacies: dict[str, Legacy] = {}  # of the links that are to be opened again
         self._by_channel: dict[bytes, _Link] = {}
         self._stirred: dict[_Link, None] = {}
-        self._alarms: _Alarms = []
-        self._routines: _Alarms = []
+        self._alarms: dict[_Link, int] = {}  # For a herald, one is early by the head start.
+        self._alarm_at = NEVER  # the first of them
+        self._routines: list[_Link] = []  # those that are due, the next one last
+        self._routine_at = NEVER  # no other is due before this
         self._head_start = HeadStart(now_ns)
         self._budget = RepeatBudget()
         self._faults = Timeline((), 0)
@@ -101,7 +95,7 @@ class StationHost(CoreHost, metaclass=Slotted):
             raise NetworkError(listed([*self._unopened.values()]))
 
     def turn(self) -> int:
-        """Input and alarms go first. The links' routines share ticks, and get one turn each."""
+        """Input and alarms go first. The links' routines share ticks, and give way to both."""
         port, stirred = self._port, self._stirred
         now = port.read_all()
         if now >= self._chores_at:
@@ -117,14 +111,16 @@ class StationHost(CoreHost, metaclass=Slotted):
                     now = self._hear()
                 del stirred[link]
                 self._send(link, link.rig.advance(now), now)
-        while (wake_at := self._first_of(self._alarms)) <= now:
-            self._budget.timer_ran(now - wake_at, now)
-            self._ring(self._links[heappop(self._alarms)[1]])
-        if (routine_at := self._first_of(self._routines)) <= now:
-            self._ring(self._links[heappop(self._routines)[1]])
+        while self._alarm_at <= now:
+            self._budget.timer_ran(now - self._alarm_at, now)
+            self._ring(min(self._alarms, key=self._alarms.__getitem__))
+        if self._routine_at <= now or self._routines:
+            self._do_routines(now)
         if port.wake_at <= now:
             port.send([], now)
-        return now if stirred else min(wake_at, routine_at, port.wake_at, self._chores_at)
+        if stirred or self._routines:
+            return now
+        return min(self._alarm_at, self._routine_at, port.wake_at, self._chores_at)
 
     def reload(self) -> None:
         self._read_files(self._network)
@@ -183,38 +179,56 @@ class StationHost(CoreHost, metaclass=Slotted):
         if link and link.rig.datagram_received(data, now, arrived_at):
             self._stirred[link] = None
 
-    def _first_of(self, alarms: _Alarms) -> int:
-        while alarms and self._links[alarms[0][1]].alarm_at != alarms[0][0]:
-            heappop(alarms)
-        return alarms[0][0] if alarms else NEVER
+    def _do_routines(self, now: int) -> None:
+        routines, alarms = self._routines, self._alarms
+        if not routines:
+            self._routine_at = NEVER
+            for link in reversed(self._links.values()):
+                if link.wake_at <= now:
+                    routines.append(link)
+                elif link.wake_at < self._routine_at and link not in alarms:
+                    self._routine_at = link.wake_at
+        now = self._hear()
+        while routines:
+            if (link := routines.pop()).wake_at <= now and link not in alarms:
+                self._stirred.pop(link, None)
+                self._send(link, link.rig.advance(now), now)
+                if routines and ((now := self._hear()) >= self._alarm_at or self._stirred):
+                    return
 
     def _ring(self, link: _Link) -> None:
-        now, at, link.alarm_at = self._hear(), link.wake_at, NEVER
-        if link in self._stirred:
-            return  # Its forecast may be void, and its next turn makes another.
+        now, at = self._hear(), link.wake_at
+        if link in self._stirred:  # Its forecast may be void, and its next turn makes another.
+            self._set_alarm(link, NEVER)
+            return
         is_early = link.rig.ahead_from < at
-        datagrams = link.rig.advance(max(at, now))
+        datagrams = link.rig.advance(at if at > now else now)
         # The link may have run ahead of time, so nothing is sent or read until that has come.
         self._send(link, datagrams, self._head_start.wait_for(at) if is_early else now)
 
     def _send(self, link: _Link, datagrams: list[Datagram], now: int) -> None:
         if datagrams:
-            self.udp.send(datagrams, now)
-        link.wake_at = at = link.rig.wake_at()
-        if (ahead_from := link.rig.ahead_from) < at:
-            at = max(at - self._head_start.ns, ahead_from)
-        if at != link.alarm_at:
-            link.alarm_at = at
-            if at < NEVER:
-                alarms = self._routines if link.rig.is_routine else self._alarms
-                heappush(alarms, (at, link.name))
-                if len(alarms) > MAX_ALARMS_PER_LINK * len(self._links):
-                    self._rebuild_alarms()
+            self._port.send(datagrams, now)
+        rig = link.rig
+        link.wake_at = at = rig.wake_at()
+        if rig.is_routine:
+            if at < self._routine_at:
+                self._routine_at = at
+            at = NEVER
+        elif rig.ahead_from < at:
+            at = max(at - self._head_start.ns, rig.ahead_from)
+        self._set_alarm(link, at)
 
-    def _rebuild_alarms(self) -> None:
-        self._alarms, self._routines = [], []
-        for name, link in self._links.items():
-            heappush(self._routines if link.rig.is_routine else self._alarms, (link.alarm_at, name))
+    def _set_alarm(self, link: _Link, at: int) -> None:
+        """Few links have one, as most wait only for their routine."""
+        alarms = self._alarms
+        before = alarms.pop(link, NEVER)
+        if at < NEVER:
+            alarms[link] = at
+        if at < self._alarm_at:
+            self._alarm_at = at
+        elif before == self._alarm_at != at:
+            self._alarm_at = min(alarms.values()) if alarms else NEVER
 
     def _follow_faults(self, now: int) -> None:
         """Each change takes effect at its own time, however late the process is."""
@@ -279,7 +293,6 @@ class StationHost(CoreHost, metaclass=Slotted):
                 self._stirred[link] = None
         for name in self._legacies.keys() - self._setups.keys():
             del self._legacies[name]
-        self._rebuild_alarms()
         self._open_missing()
 
     def _open_missing(self) -> None:
@@ -305,7 +318,7 @@ class StationHost(CoreHost, metaclass=Slotted):
         for channel in rig.channels:
             self._by_channel[channel.id], channel.budget = link, self._budget
             channel.greet_as_newcomer()
-        self._stirred[link] = None
+        self._routine_at = 0  # Greeting all nodes at once would leave their answers waiting.
 
     def _close(self, link: _Link, now: int) -> None:
         try:
@@ -316,5 +329,7 @@ class StationHost(CoreHost, metaclass=Slotted):
             self._legacies[link.name] = link.rig.bequeath()
         del self._links[link.name]
         self._stirred.pop(link, None)
+        link.wake_at = NEVER
+        self._set_alarm(link, NEVER)
         for channel in link.rig.channels:
             del self._by_channel[channel.id]
