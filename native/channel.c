@@ -228,6 +228,20 @@ static PyObject *transmit(Channel *self, PyObject *const *args, Py_ssize_t count
     return now < self->wake_at || channel_transmit(self, now, args[1]) ? none() : NULL;
 }
 
+PyObject *transmit_all(PyObject *Py_UNUSED(module), PyObject *const *args, Py_ssize_t count) {
+    Ns now, wake_at;
+    if (!expect(count, 4) || !read_time(args[1], &now) || !read_time(args[3], &wake_at)) return NULL;
+    Py_ssize_t size = PyTuple_Size(args[0]);
+    for (Py_ssize_t i = 0; i < size; i++) {
+        Channel *channel = (Channel *)PyTuple_GetItem(args[0], i);
+        if (!PyObject_TypeCheck((PyObject *)channel, channel_type))
+            return PyErr_Format(PyExc_TypeError, "only channels can transmit");
+        if (now >= channel->wake_at && !channel_transmit(channel, now, args[2])) return NULL;
+        wake_at = least(wake_at, channel->wake_at);
+    }
+    return size < 0 ? NULL : PyLong_FromLongLong(wake_at);
+}
+
 static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
     if (self->seal) {
         self->session.must_ask = true;

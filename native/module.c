@@ -69,6 +69,7 @@ static PyMethodDef functions[] = {
     METHOD("now_ns", now_ns_function, METH_NOARGS),
     METHOD("partition", partition, METH_VARARGS),
     METHOD("use_cipher", use_cipher, METH_VARARGS),
+    METHOD("transmit_all", transmit_all, METH_FASTCALL),
     METHOD("opens", opens, METH_FASTCALL),
     {0},
 };

@@ -17,6 +17,9 @@ def use_cipher(seal: int, open: int, /) -> None:
     """Takes the addresses of libsodium's two functions."""
 
 def opens(key: bytes, datagram: bytes, /) -> bool: ...
+def transmit_all(channels: tuple[SealedStream, ...], now: int, out: list[Any], by: int, /) -> int:
+    """Has each `transmit`. Returns the first of their `wake_at` and `by`."""
+
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 

@@ -2,8 +2,9 @@
 
 import time
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from hashlib import sha256
+from operator import add
 from typing import Self
 
 from msgspec import Struct
@@ -63,7 +64,7 @@ class LinkClock(Struct, frozen=True, array_like=True):
         """`read` and `host_time`. Without drift they are built-ins, which cost far less."""
         if self.drift_ppb:
             return self.read, self.host_time
-        return self.offset_ns.__add__, self.offset_ns.__rsub__
+        return partial(add, self.offset_ns), partial(add, -self.offset_ns)
 
     def read(self, host_time: int) -> int:
         return self.offset_ns + host_time + host_time * self.drift_ppb // _BILLION

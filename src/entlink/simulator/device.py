@@ -60,26 +60,28 @@ class Device:
         """It takes effect at `now`, and had surely arrived by `read_at`."""
         nature, end = self._nature, self._end
         for command in self.channel.receive(datagram, read_at):
-            match command:
-                case Release():
-                    nature.release(end, command.halves, command.by_application, now)
-                case Keep():
-                    self._keep(command, now)
-                case Rule():
-                    nature.set_rule(end, command, now)
-                case Operate():
-                    self.channel.send(self._operate(command, now))
-                case Streams():
-                    nature.set_streams(end, command, now)
-                case Discard():
-                    nature.discard(end, command.before, now)
-                case Begin():
-                    nature.begin(end, command, now)
-                    timers = nature.memory.timers[end]
-                    if left := {half: timers[half] for half in timers.keys() - command.keep}:
-                        self.channel.send(Occupied(left))
-                case Sample():
-                    nature.sample(end, command, now)
+            if type(command) is Release:
+                nature.release(end, command.halves, command.by_application, now)
+            elif type(command) is Rule:
+                nature.set_rule(end, command, now)
+            elif type(command) is Keep:
+                self._keep(command, now)
+            elif type(command) is Operate:
+                self.channel.send(self._operate(command, now))
+            elif type(command) is Streams:
+                nature.set_streams(end, command, now)
+            elif type(command) is Discard:
+                nature.discard(end, command.before, now)
+            elif type(command) is Sample:
+                nature.sample(end, command, now)
+            elif type(command) is Begin:
+                nature.begin(end, command, now)
+                self._tell_occupied(command.keep)
+
+    def _tell_occupied(self, kept: list[int]) -> None:
+        timers = self._nature.memory.timers[self._end]
+        if left := {half: timers[half] for half in timers.keys() - kept}:
+            self.channel.send(Occupied(left))
 
     def _keep(self, command: Keep, now: int) -> None:
         """The host saves the timers before the answer leaves."""

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from entlink._native import transmit_all
 from entlink.hardware.device import Outcomes
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER, SECOND
@@ -145,24 +146,25 @@ class Midpoint:
         if now >= self._due_at or now >= station.serve_at:
             self._serve(now)
         out: list[Datagram] = []
-        lead, follower = self._device_channels
-        lead.transmit(now, out)  # A batch's outcomes are then there when the lead commits it.
-        follower.transmit(now, out)
-        self._sends_at = min(station.transmit(now, out), lead.wake_at, follower.wake_at)
+        # A batch's outcomes leave first, so they are there when the lead commits it.
+        sends_at = transmit_all(self._device_channels, now, out, NEVER)
+        at = station.transmit(now, out)
+        self._sends_at = at if at < sends_at else sends_at
         if out or self._memory.is_pressing:
             self._record()
         return out
 
     def wake_at(self) -> int:
         """When `advance` is next due. Ask after each, once its datagrams have left."""
-        nature = self._nature
+        nature, station = self._nature, self._station
         if nature.is_stirred:
-            serve_at = self._station.serve_at
+            serve_at = station.serve_at
             self._shows_at = at = nature.wake_at(serve_at)
             self._due_at = at if at < serve_at else serve_at
-        at = min(self._due_at, self._sends_at, self._station.serve_at)
+        at = self._due_at if self._due_at < self._sends_at else self._sends_at
+        at = at if at < station.serve_at else station.serve_at
         self.ahead_from = NEVER
-        self.is_routine = at == self._station.routine_at and nature.trigger is None
+        self.is_routine = at == station.routine_at and nature.trigger is None
         if at >= NEVER:
             return NEVER
         if at == self._shows_at and nature.trigger is not None:

@@ -27,6 +27,7 @@ from entlink.hardware.device import (
 from entlink.hardware.optics import Batch, SampledPairs, Trigger
 from entlink.model.names import measuring_nonce, pair_prefix
 from entlink.model.physics import Calibration, werner_fidelity
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND
 from entlink.simulator.measuring import Measuring
 from entlink.simulator.memory import Half, Memory, Pair, Timers
@@ -63,7 +64,7 @@ class _Orders:
     table: Streams = Streams((), [])  # noqa: RUF009
 
 
-class Nature:
+class Nature(metaclass=Slotted):
     """Of a fixed link. tunable.py has the other kind."""
 
     times_sets = True

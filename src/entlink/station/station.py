@@ -7,6 +7,7 @@ from operator import sub
 
 import msgspec
 
+from entlink._native import transmit_all
 from entlink.hardware.device import MIN_CUTOFF_NS, Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
@@ -198,8 +199,8 @@ class Station:
             self._sampler.toll,
         ):
             self._send_health(Pace.URGENT)
-        self.routine_at = min(self._read_meter_at, self._sampler.due_at)
-        self.serve_at = min(expires, self.routine_at)
+        self.routine_at = at = min(self._read_meter_at, self._sampler.due_at)
+        self.serve_at = expires if expires < at else at
 
     def transmit(self, now: int, out: list[Datagram]) -> int:
         """Append the datagrams that are due. Returns when to call again."""
@@ -208,12 +209,7 @@ class Station:
         if now >= self._acknowledged_by:
             self._repeat_heralds()
         at = self._nudge_at if self._nudge_at < self._acknowledged_by else self._acknowledged_by
-        for channel in self.channels:
-            if now >= channel.wake_at:
-                channel.transmit(now, out)
-            if channel.wake_at < at:
-                at = channel.wake_at
-        return at
+        return transmit_all(self.channels, now, out, at)
 
     def bequeath(self) -> Legacy:
         """Call once this run has ended."""
