@@ -180,7 +180,8 @@ static socklen_t read_address(PyObject *route, Address *address) {
 static void send_batch(int fd, struct mmsghdr *messages, int count, int *error) {
     for (int at = 0; at < count;) {
         int sent = sendmmsg(fd, messages + at, (unsigned)(count - at), MSG_DONTWAIT);
-        if (sent < 0) *error = errno;
+        const Address *to = messages[at].msg_hdr.msg_name; /* Port 0 awaits a name's look-up. */
+        if (sent < 0 && to->v4.sin_port) *error = errno;
         at += (int)most(sent, 1);
     }
 }

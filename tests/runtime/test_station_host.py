@@ -2,6 +2,8 @@
 
 import contextlib
 from collections import deque
+from functools import partial
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -150,3 +152,26 @@ def test_a_late_process_applies_faults_and_commands_in_the_order_of_their_times(
         (HardwareConditions(fidelity_loss=0.25), 3 * SECOND),
         ("advance", 4 * SECOND),
     ]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_link_advances_when_it_asked_to_and_the_process_wakes_for_the_first(
+    machine, host, seed
+):
+    random, wanted = Random(seed), {}
+
+    def ask(link):
+        link.rig.is_routine, link.rig.ahead_from = random.random() < 0.5, NEVER
+        wanted[link.name] = random.choice([NEVER, machine.now + random.randint(1, 5) * MS])
+        return wanted[link.name]
+
+    for link in host._links.values():
+        link.rig.wake_at = partial(ask, link)
+        machine.socket.append((machine.now, link.name))
+    for _ in range(200):
+        while (wake_at := host.turn()) <= machine.now:
+            pass
+        assert machine.now < wake_at <= min(wanted.values())
+        machine.now = min(wake_at, machine.now + random.randint(1, 3) * MS)
+        if random.random() < 0.5:
+            machine.socket.append((machine.now, random.choice([*wanted])))

@@ -13,6 +13,7 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.stamps import ArrivalClock, time_of
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.name_book import NOWHERE
 from entlink.wire.datagram import Route
 from entlink.wire.header import MAX_DATAGRAM_BYTES
 
@@ -34,6 +35,7 @@ def test_a_sending_error_is_logged_once_and_spares_the_other_datagrams(caplog):
     route = Route(address, "a:b", ("a", "b"), classical=True)
     with contextlib.closing(Loop()) as loop:
         port = UdpPort(loop, address, lambda data, _now: received.append(data))
+        port.send([(route._replace(address=NOWHERE), b"awaits a look-up")], now_ns())
         for data in (b"one", b"two"):
             port.send([(route, bytes(100_000)), (route, data)], now_ns())
         loop.wait(now_ns() + 30 * SECOND)

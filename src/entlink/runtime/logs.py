@@ -166,4 +166,5 @@ def start_logging(part: str, path: Path | None, skew_ns: Callable[[], int] = lam
     handler.setFormatter(JsonFormatter(part, skew_ns))
     handler.addFilter(RateLimit())
     logging.raiseExceptions = False  # A full disk must not fill standard error too.
-    logging.basicConfig(handlers=[handler], level=logging.INFO, force=True)
+    is_set = logging.root.level == logging.INFO  # To set it is to copy every logger's page.
+    logging.basicConfig(handlers=[handler], level=None if is_set else logging.INFO, force=True)

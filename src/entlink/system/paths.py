@@ -23,7 +23,9 @@ def exists(path: Path) -> bool:
 def matching(folder: Path, pattern: str) -> list[Path]:
     """The sorted paths below `folder` that match. A `*` stays within one name."""
     first, _, rest = pattern.partition("/")
+    start = first.replace("[", "*").replace("?", "*").partition("*")[0]  # which spares compiling
     found = []
     with suppress(*_ABSENT):
-        found = sorted(folder / name for name in os.listdir(folder) if fnmatchcase(name, first))
+        names = [name for name in os.listdir(folder) if name.startswith(start)]
+        found = sorted(folder / name for name in names if fnmatchcase(name, first))
     return [path for each in found for path in matching(each, rest)] if rest else found

@@ -5,6 +5,7 @@ import gc
 import os
 import sys
 import time
+from contextlib import suppress
 from functools import cache
 from typing import Any
 
@@ -39,6 +40,7 @@ def environment() -> dict[str, str]:
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
     forget_plans()  # To look for their caches is to write to every module.
+    _describe_types(msgspec.Struct)
     _clear_method_cache()  # What only it holds must be freed before the holes are filled.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
@@ -62,6 +64,14 @@ def _fill_holes(allocate: Any, size: int, stride: int) -> None:
             run_start = address
         if (last := address) - run_start >= _WHOLE_BYTES:
             return
+
+
+def _describe_types(base: type) -> None:
+    """msgspec reads a type's annotations when it first decodes that type, and keeps the result."""
+    for kind in base.__subclasses__():
+        with suppress(TypeError, NameError):  # It is never decoded.
+            msgspec.json.Decoder(kind)
+        _describe_types(kind)
 
 
 def _replace_cached_keys() -> None:
