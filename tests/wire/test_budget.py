@@ -74,3 +74,16 @@ def test_a_late_process_seldom_repeats_and_still_gets_through(has_session):
     network.listener.cut = False
     network.run(2 * SECOND)
     assert not dialer.channel.is_stalled(dialer.now)
+
+
+def test_knocks_that_pile_up_at_a_late_listener_get_one_answer():
+    network, knocks, answers = Network(), [], []
+    dialer, listener = network.dialer, network.listener
+    for step in range(5):
+        dialer.channel.transmit(dialer.now + step * SECOND, knocks)
+    for _, knock in knocks:
+        listener.receive(knock)
+    listener.channel.transmit(listener.now, answers)
+    assert (len(knocks), len(answers)) == (5, 1)
+    dialer.receive(answers[0][1])
+    assert dialer.channel.session
