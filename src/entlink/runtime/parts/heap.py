@@ -66,7 +66,7 @@ def _fill_holes(allocate: Any, size: int, stride: int) -> None:
             return
 
 
-def _describe_types(base: type) -> None:
+def _describe_types(base: type[object]) -> None:
     """msgspec reads a type's annotations when it first decodes that type, and keeps the result."""
     for kind in base.__subclasses__():
         with suppress(TypeError, NameError):  # It is never decoded.
