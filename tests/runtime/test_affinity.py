@@ -82,17 +82,6 @@ def test_few_parts_are_left_to_the_kernel_once_they_are_many_or_busy(grows, busy
     assert machine.affinity.cpus_beside_nodes == every_cpu
 
 
-def test_a_busy_machines_nodes_leave_cpus_to_the_stations_until_it_is_calm():
-    machine = large_machine()
-    machine.run(0.25, busy=[0.7] * 12)
-    machine.affinity.assign("n0", 99)
-    assert machine.confined[1] == machine.affinity.cpus_beside_nodes == list(range(12))
-    assert machine.confined[99] == machine.confined[139] == list(range(1, 12))
-    machine.run(0.25, busy=[0.1] * 12)
-    assert machine.confined[1] == machine.confined[99] == list(range(12))
-    assert machine.affinity.cpus_beside_nodes == list(range(12))
-
-
 @pytest.mark.parametrize(("cpus", "per_s", "is_left"), [(18, 9000, 1), (18, 900, 0), (12, 9000, 0)])
 @pytest.mark.parametrize("disks_cpu", [0, 11])
 def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left, disks_cpu):
@@ -100,27 +89,19 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     machine.interrupts[disks_cpu] += per_s // 4
     machine.run(1, busy=[0.7] * cpus)
     usable = [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
-    used = {cpu for pid in range(100, 160) for cpu in machine.confined[pid]}
-    assert machine.confined[1] == usable and used == {*usable} - {*range(cpus // 8)}
+    machine.confined.pop(100, None)
+    machine.affinity.assign("n0", 99)
+    assert machine.affinity.cpus_beside_nodes == usable
+    assert list(machine.confined.values()) == [usable] * 64 * is_left
     machine.run(0.25, busy=[0.1] * cpus)
-    assert machine.confined[100] == list(range(cpus))
+    assert list(machine.confined.values()) == [list(range(cpus))] * 64 * is_left
 
 
-def test_each_node_of_a_large_busy_machine_keeps_to_a_few_cpus_until_it_is_calm():
-    machine, nodes = large_machine(200, 32), range(100, 300)
-    machine.run(0.25, busy=[0.7] * 32)
-    first = {pid: {*machine.confined[pid]} for pid in nodes}
-    users = Counter(cpu for cpus in first.values() for cpu in cpus)
-    assert {*map(len, first.values())} == {4} and sorted(users) == list(range(4, 32))
-    assert max(users.values()) <= 1.1 * min(users.values())
-    machine.run(0.25, busy=[0.1] * 32)
-    assert all(machine.confined[pid] == list(range(32)) for pid in nodes)
-
-
-def test_a_busy_machine_with_few_nodes_is_not_divided():
-    machine = large_machine(nodes=12)
-    machine.run(1, busy=[0.9] * 12)
-    assert machine.confined == {}
+@pytest.mark.parametrize(("nodes", "cpus"), [(12, 12), (40, 12), (200, 32)])
+def test_a_busy_machines_processes_may_use_every_cpu(nodes, cpus):
+    machine = large_machine(nodes, cpus)
+    machine.run(1, busy=[0.9] * cpus)
+    assert machine.confined == {} and machine.affinity.cpus_beside_nodes == list(range(cpus))
 
 
 def test_a_kernel_that_finds_idle_cpus_is_left_alone_through_stalls_and_busy_spells():

@@ -139,8 +139,8 @@ def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s
     assert any(is_refused_for_cpu(flood) for _, flood in runs) or not must_be_thinned
     orders = [order for modest, _ in runs for order in modest]
     assert not any(order.declined and order.declined.cause == "disk" for order in orders)
-    assert share_shut_out(orders) < 0.1
-    assert max(share_shut_out(modest) for modest, _ in runs) < 1 / 3
+    assert share_shut_out(orders) < 0.07
+    assert max(share_shut_out(modest) for modest, _ in runs) < 1 / 5
 
 
 @pytest.mark.xfail(

@@ -123,7 +123,8 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _LagSamples())
-        if in_time and after_ns < _CREDIBLE_NS:
+        # On a node that runs late itself, even a quick reader misses hand-overs.
+        if (in_time or self._load.strain.was_late) and after_ns < _CREDIBLE_NS:
             state.slow_since = NEVER
         else:
             state.slow_since = min(state.slow_since, now)

@@ -4,10 +4,8 @@ Some kernels pack light processes onto a few CPUs, though others are idle. Each 
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves, unless each process can have a CPU that no other has.
 
-A busy machine's many nodes leave a few CPUs to its stations and applications, which may also use
-all the others, as their waits are not measured. All keep off a CPU that the disk keeps
-interrupting. Among many CPUs each node keeps to a few, whose caches then still have some of its
-memory. journal/cpu-affinity.md has the measurements.
+A busy machine's processes may use every CPU, except one that the disk keeps interrupting.
+journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -32,12 +30,8 @@ _ROOMY = 0.75
 _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
-LEAST_CPUS_TO_DIVIDE = 8
-_DIVIDED_FROM = 0.45
+_LEAST_ROOMY_CPUS = 8
 _MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
-_CPUS_PER_NODE, _MOST_CPUS_TO_ROAM = 4, 12
-_GOLDEN_RATIO = (1 + 5**0.5) / 2
-"""The fractions of its first multiples are evenly spread, however many there are."""
 
 
 class Crowding:
@@ -86,9 +80,8 @@ class CpuAffinity:
         self._numbers: dict[str, int] = {}  # in the order in which the parts first started
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
-        self._apart = 0  # how many of the CPUs the nodes leave to the stations
         self._disk_interrupts, self._interrupts = disk_interrupts, disk_interrupts()
-        self._disks_cpu: int | None = None  # which the nodes leave too, while they are apart
+        self._disks_cpu: int | None = None  # which the parts leave alone while the machine is busy
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
 
@@ -97,18 +90,22 @@ class CpuAffinity:
         """The CPUs on which busy applications should run."""
         if self._pinned and self._is_roomy:
             return self._cpus[len(self._numbers) :]
-        return self._usable(self._cpus)
+        return self._usable
+
+    @property
+    def _usable(self) -> list[int]:
+        return [cpu for cpu in self._cpus if cpu != self._disks_cpu]
 
     @property
     def _is_roomy(self) -> bool:
         cpus = len(self._cpus)
-        return cpus >= LEAST_CPUS_TO_DIVIDE and len(self._numbers) <= _ROOMY * cpus
+        return cpus >= _LEAST_ROOMY_CPUS and len(self._numbers) <= _ROOMY * cpus
 
     def assign(self, part: str, pid: int) -> None:
         """A part has the same CPU after a restart."""
         self._pids[part] = pid
         self._numbers.setdefault(part, len(self._numbers))
-        self._apply([part], set(self._cpus) if self._apart else self._pinned)
+        self._apply([part], self._pinned if self._disks_cpu is None else set(self._cpus))
 
     def forget(self, part: str) -> None:
         """Its process is gone, and its ID may pass to a stranger."""
@@ -124,9 +121,8 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
-        apart, disks_cpu = self._cpus_to_leave(machine), self._find_disks_cpu(now - then)
-        if (division := (apart, disks_cpu if apart else None)) != (self._apart, self._disks_cpu):
-            self._apart, self._disks_cpu = division
+        if (disks_cpu := self._find_disks_cpu(machine, now - then)) != self._disks_cpu:
+            self._disks_cpu = disks_cpu
             self._apply(self._pids, set(self._cpus))
         if not self._crowding.found:
             # The stations, which wake most often, come first.
@@ -144,40 +140,18 @@ class CpuAffinity:
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
 
-    def _find_disks_cpu(self, span_ns: int) -> int | None:
+    def _find_disks_cpu(self, machine: float, span_ns: int) -> int | None:
         """The kernel wakes every process that has synced on the CPU that the disk interrupts."""
         earlier, self._interrupts = self._interrupts, self._disk_interrupts()
         count, cpu = max((self._interrupts.get(c, 0) - earlier.get(c, 0), c) for c in self._cpus)
+        if machine < _CALM or len(self._cpus) < _LEAST_CPUS_TO_SPARE_ONE:
+            return None
         is_swamped = count * SECOND > _MANY_INTERRUPTS_PER_S * span_ns
-        return (
-            cpu if is_swamped and len(self._cpus) >= _LEAST_CPUS_TO_SPARE_ONE else self._disks_cpu
-        )
-
-    def _usable(self, cpus: list[int]) -> list[int]:
-        return [cpu for cpu in cpus if cpu != self._disks_cpu]
-
-    def _cpus_of_node(self, node: str) -> list[int]:
-        """The nodes' CPUs overlap, so that the kernel can still even out the load."""
-        cpus = self._usable(self._cpus[self._apart :])
-        if not self._apart or len(cpus) <= _MOST_CPUS_TO_ROAM:
-            return cpus
-        first = int(self._numbers[node] * _GOLDEN_RATIO % 1 * len(cpus))
-        return (2 * sorted(cpus))[first : first + _CPUS_PER_NODE]
-
-    def _cpus_to_leave(self, machine: float) -> int:
-        """How many CPUs the nodes should leave to the stations."""
-        cpus, least = len(self._cpus), _CALM if self._apart else _DIVIDED_FROM
-        is_crowded = machine >= least and len(self._pids) >= 3 * cpus
-        return cpus // LEAST_CPUS_TO_DIVIDE if is_crowded else 0
+        return cpu if is_swamped and machine > _FULL_MACHINE else self._disks_cpu
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
             if (cpu := self._cpus[self._numbers[part] % len(self._cpus)]) in cpus:
-                if cpu in self._pinned:
-                    allowed = [cpu]
-                elif is_hardware(part):
-                    allowed = self._usable(self._cpus)
-                else:
-                    allowed = self._cpus_of_node(part)
+                allowed = [cpu] if cpu in self._pinned else self._usable
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
