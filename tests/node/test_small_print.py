@@ -84,9 +84,10 @@ def test_a_receiver_hears_of_timed_terms_only_if_it_has_accepted_them(
 def test_no_reason_or_cause_is_new_to_clients_of_the_second_release():
     """A new one would make them drop the connection. No node says `forgotten`.
 
-    Only a group's legs end as `unmatched`, and only tickets are `in_doubt`. They have neither.
+    Only a group's legs end as `unmatched`, and only tickets are `in_doubt`. They have neither,
+    and no windows.
     """
-    later = {Reason.FORGOTTEN, Reason.UNMATCHED, Reason.IN_DOUBT}
+    later = {Reason.FORGOTTEN, Reason.UNMATCHED, Reason.IN_DOUBT, Reason.WINDOW_CLOSED}
     assert (len(set(Reason) - later), len(Cause)) == (21, 11)
 
 

@@ -69,6 +69,7 @@ def check_order(order: wire.Order) -> wire.Order:
             order.bases is wire.DEFAULT_BASES
             and type(order.now) is type(order.submitted) is int
             and order.submitted >= 0
+            and order.window == ""
             and _is_name(order.peer)
             and _is_name(order.receiver)
             and _is_order_id(order.id)

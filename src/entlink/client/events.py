@@ -12,6 +12,7 @@ from entlink.wire import client_messages as wire
 Answer = (
     wire.Ok | wire.Error | wire.Quoted | wire.Status | wire.Orders | wire.Results | wire.Links
     | wire.Report | wire.ProgramResults | wire.Receiver | wire.PastOrders | wire.OwnUsage
+    | wire.Windows
 )  # fmt: skip
 
 

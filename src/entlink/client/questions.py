@@ -14,7 +14,7 @@ Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
     | wire.GetLinks | wire.Inspect | wire.Drain | wire.RunProgram | wire.GetReceiver
     | wire.Revoke
-    | wire.GetPastOrders | wire.GetOwnUsage
+    | wire.GetPastOrders | wire.GetOwnUsage | wire.Reserve | wire.GetWindows | wire.CancelWindow
 )  # fmt: skip
 
 

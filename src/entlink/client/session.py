@@ -73,6 +73,7 @@ class Session(Conversation):
         may_repeat: bool = False,
         new_id: bool = False,
         unique_id: bool = False,
+        window: str = "",
     ) -> LiveOrder:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
 
@@ -92,6 +93,7 @@ class Session(Conversation):
             self._out.lifeline,
             new_id=new_id or id is None,
             unique_id=bool(unique_id),
+            window=window,
             now=now,
         )
         request = check_order(request)

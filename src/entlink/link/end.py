@@ -281,6 +281,8 @@ class End(metaclass=Slotted):
             self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
             if strays := self.book.strays:
                 self.peer.send(records.StrayVerdicts(strays))
+            if windows := tuple(self.book.windows.values()):
+                self.peer.send(peer.KnownWindows(windows))
             self.tickets.new_session()
             self.replica.restart(now)
             self.coverage.new_session()

@@ -53,7 +53,7 @@ class Host:
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
     wall_ns: Callable[[], int] = int
-    """The time of day, which may be wrong. It only dates the records."""
+    """The time of day, which may be wrong. It dates the records, and opens and closes windows."""
     uses_tickets: bool = True
     ticket_notes: TicketNotes = field(default_factory=TicketNotes)
     line: Line = field(init=False)
@@ -108,6 +108,9 @@ class Applications(Protocol):
 
     def books_closed(self, closing: BooksClosed) -> None:
         """Both disks have this."""
+
+    def windows_are_safe(self, now: int) -> None:
+        """Both disks have a change of the link's windows."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

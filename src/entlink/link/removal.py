@@ -192,7 +192,7 @@ class Removal:
     def _look_for_peer(self, _: None, now: int) -> None:
         """An end that may lack orders waits for a peer that can still bring them."""
         end, replica = self._end, self._end.replica
-        is_needed = end.book.open or not replica.caught_up or self._is_placing()
+        is_needed = end.book.open or end.book.windows or not replica.caught_up or self._is_placing()
         if replica.is_alone or not (end.book.removed.is_in_force and is_needed):
             return
         may_answer = end.book.removed.is_whole or end.config.is_peer_gone

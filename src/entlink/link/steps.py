@@ -24,9 +24,10 @@ from entlink.wire.records import (
     Noted,
     OrderArchived,
     TicketFact,
+    WindowsChanged,
 )
 
-_ABOUT_THE_LINK = Epoch | Removed | TicketFact
+_ABOUT_THE_LINK = Epoch | Removed | TicketFact | WindowsChanged
 
 
 class Steps:
@@ -128,6 +129,8 @@ class Steps:
                     recovery.begin_epoch(end, fact, now)
                 elif isinstance(fact, Removed):
                     recovery.begin_alone(end, now)
+                elif isinstance(fact, WindowsChanged):
+                    end.applications.windows_are_safe(now)
                 else:
                     end.tickets.is_safe(fact, end.applications.books_closed)
             elif order := end.book.open.get(fact.name):

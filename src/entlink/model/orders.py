@@ -205,6 +205,7 @@ class Reason(StrEnum):
     NOT_ACCEPTING = "not_accepting"
     OVER_RECEIVER_LIMIT = "over_receiver_limit"
     ID_IN_USE = "id_in_use"
+    WINDOW_CLOSED = "window_closed"
     # It was acknowledged, and then failed.
     DEADLINE = "deadline"
     HANDOVER_MISSED = "handover_missed"

@@ -19,6 +19,7 @@ _REASONS = {
     Reason.NOT_ACCEPTING: "no client of the receiving application was accepting this sender",
     Reason.OVER_RECEIVER_LIMIT: "it exceeded a limit that the receiving application had set",
     Reason.ID_IN_USE: "its ID belongs to another order",
+    Reason.WINDOW_CLOSED: "its window was unknown, had ended, or was not open at that time",
     Reason.DEADLINE: "its deadline came before both applications had all the pairs",
     Reason.HANDOVER_MISSED: "pairs were committed, but did not reach an application in time",
     Reason.CANCELLED: "an application or an operator cancelled it, or its client closed",

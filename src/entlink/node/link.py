@@ -34,6 +34,7 @@ from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
 from entlink.node.service.verdicts import Verdicts
 from entlink.node.service.waits import DiskWaits
+from entlink.node.service.windows import WindowService
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.records import REQUESTER
 
@@ -57,6 +58,8 @@ class ServedLink(metaclass=Slotted):
         self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
+        self.windows = WindowService(end, self.lead.windows if self.lead else None, clients)
+        self.windows_are_safe = self.windows.settled
         self.doubts = DoubtedTickets(end, clients)
         self.last_words = OwedReports(end, self.readers, clients)
         self.replaced_heard_at: int | None = None
@@ -70,7 +73,8 @@ class ServedLink(metaclass=Slotted):
         self.shared, self.fulfilled = self.flat.shared, self.flat.fulfilled
         self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
-        end.join(self.lead or Follower(end), self, handlers | self.flat.handlers())
+        handlers |= self.windows.handlers() | self.flat.handlers()
+        end.join(self.lead or Follower(end), self, handlers)
 
     # What its end tells it
 
@@ -129,6 +133,7 @@ class ServedLink(metaclass=Slotted):
     def ask_again(self, now: int) -> None:
         self.claims.ask_again(now)
         self.doubts.ask_again(now)
+        self.windows.review(now)
 
     def find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""

@@ -145,6 +145,7 @@ class NodeLinks(metaclass=Slotted):
         for link in self:
             link.end.book.follow_applications(config)
             link.removal.follow(now)
+            link.windows.review(now)
         self.recording.configure(config)
         self.stirred |= dict.fromkeys(self)
 

@@ -19,7 +19,6 @@ from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, standing_admission, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
-from entlink.policy.calendar import Claim
 from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
 from entlink.policy.holding import costs_of_holds, takes_the_reserve
@@ -41,6 +40,7 @@ from entlink.policy.shapes import Shapes
 from entlink.policy.shares import HOARDING, Flow, Shares, has_place
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
+from entlink.policy.windows import Claim, Slice
 
 PLACES = 128
 """A link has this many places for orders that still need pairs."""
@@ -85,6 +85,7 @@ class Admission(Schedule):
         if refusal := self._shapes.of(job, worth_at(self._shares.load)).refusal:
             return refusal
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
+        flow = self._account(job, job.window, flow.plan, now) if job.window else flow
         flow.fade(now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
@@ -260,14 +261,20 @@ class Admission(Schedule):
         if explanations.impossible(self.link, terms):
             return None
         plan, claim = self.plan(job, TIGHT), Claim(job.flow, self.part_of(job), job.deadline, now)
-        holds = plan.fullest(plan.pairs, plan.alone) if plan.kept_ns > NEWCOMER_WAITS_NS else []
-        held, lasts_ns = sum([n for _, n in holds]), max(terms.deadline_ns, terms.hold_ns)
+        held = plan.most_held if plan.kept_ns > NEWCOMER_WAITS_NS else 0
+        lasts_ns = max(terms.deadline_ns, terms.hold_ns)
         return self.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
 
     def _note(self, job: Job, plan: Plan, now: int) -> Flow:
         """Charge the flow for the job's time at the head of the queue, and for its qubits' time."""
         cost_ns = 0.0 if job.terms.periods or is_booking(job.terms) else plan.cost_ns
-        return self._shares.asked(job, plan, cost_ns, self._capacity, now)
+        flow = self._shares.asked(job, plan, cost_ns, self._capacity, now)
+        return self._account(job, job.window, plan, now) if job.window else flow
+
+    def _account(self, job: Job, window: Slice, plan: Plan, now: int) -> Flow:
+        flow = window.account = window.account or Flow(job, plan, now)
+        flow.job, flow.plan = job, plan
+        return flow
 
     def _charge_for_timed_set(self, entry: Entry, now: int) -> None:
         """A group seldom needs all its rounds, so a leg pays even for its own use only now."""
@@ -275,6 +282,7 @@ class Admission(Schedule):
         flow, used_ns = shares.seated[job], starts.used_ns(entry, now)
         if job.group:
             self.calendar.charge(job, used_ns)
+        if job.group and not job.window:
             shares.charge(flow, used_ns, starts.held_ns(entry), self._capacity, now)
         is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
         shares.timed_set_ended(job, flow, used_ns, is_last, now)
@@ -298,8 +306,10 @@ class Admission(Schedule):
                 shares.took(flow, entry, shuts_out_ns(self, shares, entry, flow, now), now)
             if not job.group:  # A leg pays when it ends.
                 flow.had += flow.grain
-                if job.limits:
-                    self.calendar.charge(job, entry.plan.cost_ns)
+                if job.limits or job.window:
+                    self.calendar.charge(
+                        job, entry.plan.alone.time[0] if job.window else entry.plan.cost_ns
+                    )
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
@@ -398,7 +408,12 @@ class Admission(Schedule):
         room = None if is_free else shares.room(flow, plan.kept_ns if job.group else 0.0)
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
+        if self.slices.all:
+            is_pressing = bool(self.queue.entries) and not shares.is_modest(flow)
+            job.spared = self.calendar.spared(job, is_pressing, now)
         entry, changes = self._place(job, plan, flow, keep, now)
+        if job.window and self.queue.entries and entry.risk > LEAST_RISK and job.starts is None:
+            entry, changes = self._place_first(entry, keep, now) or (entry, changes)
         chance = (1 - entry.risk) * (1 - plan.miss)
         if chance < confidence:
             if entry.kept_ns:
@@ -448,7 +463,8 @@ class Admission(Schedule):
         So where places are short, a modest flow's brief job goes as early as the most urgent ones.
         """
         queue, own_ns = self.queue, plan.alone.time[0]
-        kept = max(keep, self.reserve) if own_ns > self.reserve * (job.deadline - now) else keep
+        is_large = own_ns > self.reserve * (job.deadline - now) and not job.window
+        kept = max(keep, self.reserve) if is_large else keep
         if (
             queue.entries
             and len(self._shares.seated) >= PLACES * (1 - self.reserve)
@@ -468,6 +484,16 @@ class Admission(Schedule):
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
         return entry, changes
 
+    def _place_first(self, late: Entry, keep: float, now: int) -> tuple[Entry, list[Change]] | None:
+        """A window's job can pass those with earlier deadlines, in the time that they spared."""
+        queue = self.queue
+        rank = max([queue.entries[0].rank - 1, *[e.rank for e in queue.entries if e.job.window]])
+        if rank >= late.rank:
+            return None
+        entry = queue.forecast(late.job, late.plan, rank, keep, now)
+        changes = passing(queue, entry, keep, True, now) if entry.risk < late.risk else None
+        return None if changes is None else (entry, changes)
+
     # Standing orders
 
     def _judge_standing(self, job: Job, now: int) -> standing_admission.StandingRuling:
@@ -478,7 +504,11 @@ class Admission(Schedule):
         if refusal:
             return standing_admission.StandingRuling(refusal)
         ruling = standing_admission.judge(self, job, now)
-        if ruling.booking and not leaves_gaps(self, self._shares, ruling.booking):
+        if (
+            ruling.booking
+            and not job.window
+            and not leaves_gaps(self, self._shares, ruling.booking)
+        ):
             return standing_admission.refuse(self, job, ruling.quote.chance, Cause.SHARE, now)
         return standing_admission.leaving_periods(ruling, job, self._shares.flows.values())
 

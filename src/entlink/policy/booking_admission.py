@@ -11,7 +11,7 @@ from functools import partial
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS
 from entlink.policy.bookings import BOOKING_NS, ROUND_NS, BookingLine
-from entlink.policy.calendar import Claim, allowed
+from entlink.policy.calendar import allowed
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
@@ -57,9 +57,9 @@ def _judge(
     if chance < job.terms.confidence or not chance:
         return Judgement(chance, Cause.QUEUE)
     part = job.remaining / plan.source.rate_beside(0) / limit
-    if own + part > allowed(1, others, schedule.reserve, in_use):
+    if not job.window and own + part > allowed(1, others, schedule.reserve, in_use):
         return Judgement(chance, Cause.RESERVE)
-    if own + part > share:  # The share is unlimited on a link with time to spare.
+    if not job.window and own + part > share:  # It is unlimited on a link with time to spare.
         return Judgement(chance, Cause.SHARE)
     left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - bookings.booked
     if bookings.speed < 1 - schedule.reserve and part > left:
@@ -68,9 +68,9 @@ def _judge(
     line = _line(job, plan, job.remaining, limit, spare_ns, starts)
     line.heard_at = now
     line.booked, job.setting = min(line.booked, free), plan.setting
-    if not schedule.calendar.has_time(Claim(job.flow, line.booked, line.ends, now), now):
+    if not schedule.calendar.has_time(job, line.booked, int(line.ends), now):
         return Judgement(chance, Cause.RESERVE)
-    is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
+    is_light &= bool(job.window) or own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
     return (
         Judgement(chance, Cause.QUEUE)

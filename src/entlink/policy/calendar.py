@@ -6,33 +6,28 @@ be long too, so each flow also leaves room outside the reserve for the next flow
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
 
 from entlink.model.allowance import Meter
-from entlink.model.orders import Limits, Quote
+from entlink.model.orders import Cause, Limits, Quote, Reason
 from entlink.model.refusals import over_limit
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.windows import MAX_AHEAD_MS
 from entlink.policy.bookings import BOOKING_NS, ROUND_NS, Bookings
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
-from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import Queue
+from entlink.policy.windows import Claim, Slice, Slices
 
 LENT_NS = 30 * SECOND
 """All flows together may borrow the whole reserve for this long, or a part of it for longer."""
 FOR_SMALL_FLOWS = 0.125
 """Beside the reserve, large flows leave this part of it again, for small flows' long orders."""
+_SURE = 0.9
 _LONG_LOANS = 0.25
 """Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
-
-
-class Claim(NamedTuple):
-    flow: str
-    amount: float
-    """A part of the link's time, or a number of its qubits."""
-    ends: float
-    starts: float = -NEVER
+_Check = tuple[list[Claim], Callable[[float, float], bool]]
 
 
 def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) -> float:
@@ -81,7 +76,7 @@ def least_deadline_ns(time_ns: float, reserve: float) -> float:
     return max(time_ns / (1 - reserve), unlent_ns / (1 - reserve) ** 2 + slack_ns)
 
 
-def steps(claims: list[Claim], span: Claim) -> Iterator[tuple[float, float, float]]:
+def steps(claims: list[Claim], span: Claim) -> Iterator[tuple[int, float, float]]:
     """Each stretch of the span: its length, what the span's flow claims, and what others do."""
     changes = [(span.ends, False, 0.0)]
     for flow, amount, ends, starts in claims:
@@ -100,23 +95,56 @@ def peak(claims: list[Claim], span: Claim) -> tuple[float, float]:
     return max([step[1:] for step in steps(claims, span)], key=sum, default=(0, 0))
 
 
+def _nearest_start(wanted: Claim, within: Claim, checks: Iterable[_Check]) -> int | None:
+    """The nearest start from which a claim of that length would meet no stretch that lacks room."""
+    full, length_ns = [(within.ends, NEVER)], wanted.ends - wanted.starts
+    for claims, lacks in checks:
+        at = within.starts
+        for step_ns, own, others in steps(claims, within):
+            full += [(at, at + step_ns)] * lacks(own, others)
+            at += step_ns
+    starts, since = [], within.starts
+    for begins, ends in sorted(full):
+        if begins - since >= length_ns:
+            starts.append(min(max(wanted.starts, since), begins - length_ns))
+        since = max(since, ends)
+    return min(starts, key=lambda at: abs(at - wanted.starts), default=None)
+
+
 class Calendar:
-    def __init__(self, queue: Queue, bookings: Bookings, reserve: float) -> None:
+    def __init__(self, queue: Queue, bookings: Bookings, slices: Slices, reserve: float) -> None:
         self._queue, self._bookings, self._reserve = queue, bookings, reserve
+        self._slices = slices
         self._meters = defaultdict[str, Meter](Meter)
         """For each flow that has limits, the link time that its short orders have lately taken."""
 
-    def times(self, now: int, queued_over_ns: int = NEVER) -> list[Claim]:
-        """The claims on the link's time. Of the queue, only orders with so long to go count."""
+    def _promises(self, now: int, queued_over_ns: int) -> list[tuple[Job, float, float]]:
+        """Each long job with its part and its end. A queued one must have so long to go."""
         lines, standing = self._bookings.lines.items(), self._queue.standing.bookings.items()
         parts = [(job, line.booked, line.ends) for job, line in lines]
         parts += [(job, each.part, each.cadence.ends) for job, each in standing]
         for entry in self._queue.entries:
             if (for_ns := entry.expires - now) > queued_over_ns:
                 parts.append((entry.job, entry.work.time[0] / for_ns, entry.expires))
-        return [Claim(job.flow, part, max(ends, now + 1)) for job, part, ends in parts]
+        return parts
 
-    def holds(self, longer_ns: int, *new: Entry) -> list[Claim]:
+    def times(self, now: int, queued_over_ns: int = NEVER, own: Slice | None = None) -> list[Claim]:
+        """The claims on the link's time. A window stands for its orders, unless it is the `own`."""
+        near = [each for each in self._slices.near() if each is not own]
+        return self._slices.claims("part", now, own) + [
+            Claim(job.flow, part, max(int(ends), now + 1))
+            for job, part, ends in self._promises(now, queued_over_ns)
+            if job.window not in near
+        ]
+
+    def unclaimed(self, window: Slice, now: int) -> float:
+        """What the window's long orders have left of its part."""
+        promises = self._promises(now, BOOKING_NS)
+        return max(
+            window.part - sum([part for job, part, _ in promises if job.window is window]), 0
+        )
+
+    def holds(self, longer_ns: int, now: int, *new: Entry, own: Slice | None = None) -> list[Claim]:
         """The claims on its qubits: of slow holds, and of orders that will hold for longer.
 
         A group keeps the set of only one round, and rationed orders take turns. So each counts
@@ -130,24 +158,28 @@ class Calendar:
         for entry in (*self._queue.entries, *new):
             if (plan := entry.plan).kept_ns > longer_ns:
                 count = plan.grant if plan.is_rationed else entry.most_held
-                claim = Claim(entry.job.flow, count, entry.expires + plan.kept_ns)
+                claim = Claim(entry.job.flow, count, entry.expires + int(plan.kept_ns))
                 sets.append((plan.is_rationed or entry.job.group, claim))
         largest = {kin: claim for kin, claim in sorted(sets, key=lambda s: s[1][1:]) if kin}
-        return [claim for kin, claim in sets if not kin] + [*largest.values()]
+        claims = [claim for kin, claim in sets if not kin] + [*largest.values()]
+        return claims + self._slices.claims("qubits", now, own)
 
     def booked(self, job: Job, now: int) -> tuple[float, float]:
         """The parts that the job's flow and the others have booked before its deadline."""
-        return peak(self.times(now), Claim(job.flow, 0, max(job.deadline, now + 1), now))
+        return peak(
+            self.times(now, NEVER, job.window), Claim(job.flow, 0, max(job.deadline, now + 1), now)
+        )
 
-    def held(self, job: Job, longer_ns: int, since: int) -> int:
-        """The most qubits that such holds take from then until the job's deadline."""
-        span = Claim("", 0, max(job.deadline, since + 1), since)
-        return round(sum(peak(self.holds(longer_ns), span)))
+    def held(self, job: Job, longer_ns: int, after_ns: int, now: int) -> int:
+        """The most qubits that such holds take, from so soon until the job's deadline."""
+        span = Claim("", 0, max(job.deadline, now + after_ns + 1), now + after_ns)
+        return round(sum(peak(self.holds(longer_ns, now, own=job.window), span)))
 
-    def has_time(self, new: Claim, now: int, *, is_whole: bool = False) -> bool:
-        reserve, cap = self._reserve, _cap(self._reserve, is_whole)
-        if new.amount * (new.ends - now) <= reserve * NEWCOMER_WAITS_NS:
+    def has_time(self, job: Job, part: float, ends: int, now: int) -> bool:
+        reserve, new = self._reserve, Claim(job.flow, part, ends, now)
+        if job.window or part * (ends - now) <= reserve * NEWCOMER_WAITS_NS:
             return True
+        cap = _cap(reserve, bool(job.terms.periods) or job.terms.hold_ns > BRIEF_HOLD_NS)
         own_ns = lent_ns = borrowed_ns = 0.0
         for length_ns, own, others in steps(self.times(now, NEWCOMER_WAITS_NS), new):
             own += new.amount
@@ -161,28 +193,28 @@ class Calendar:
         return not reserve or (own_ns <= (1 - reserve) * loan_ns and borrowed_ns <= most_ns)
 
     def has_qubits(self, entry: Entry, reserve: float, now: int) -> bool:
-        """A rationed order takes its qubits anew each round, so beside it all slow holds count."""
+        """A busy window or a rationed order needs its qubits at once, so all slow holds count."""
         plan, qubits = entry.plan, self._queue.held.qubits
-        if plan.kept_ns <= BRIEF_HOLD_NS or plan.is_rationed:
+        if plan.kept_ns <= BRIEF_HOLD_NS or plan.is_rationed or entry.job.window:
             return True
 
         def held(longer_ns: int, since: int) -> tuple[float, float]:
-            span = Claim(entry.job.flow, 0, entry.expires + plan.kept_ns, since)
-            return peak(self.holds(longer_ns, entry), span)
+            span = Claim(entry.job.flow, 0, entry.expires + int(plan.kept_ns), since)
+            return peak(self.holds(longer_ns, now, entry), span)
 
         if plan.kept_ns > LENT_NS:
             own, others = held(LENT_NS, now + LENT_NS)
             lent = _LONG_LOANS * (own < qubits * reserve * _LONG_LOANS + 1)
             if holds_too_many(qubits, own + others, 0, reserve * (1 - lent)):
                 return False
-        if any(each.plan.is_rationed for each in self._queue.entries):
+        if entry.job.spared or any(each.plan.is_rationed for each in self._queue.entries):
             return not holds_too_many(qubits, *held(BRIEF_HOLD_NS, now), reserve)
         return plan.kept_ns <= NEWCOMER_WAITS_NS or not holds_too_many(
             qubits, *held(NEWCOMER_WAITS_NS, now + NEWCOMER_WAITS_NS), reserve
         )
 
     def beyond_limits(
-        self, new: Claim, held: int, lasts_ns: int, limits: Limits, now: int
+        self, new: Claim, held: float, lasts_ns: int, limits: Limits, now: int
     ) -> Quote | None:
         """The refusal, if the flow may not have this part and these long-held qubits for so long.
 
@@ -193,7 +225,7 @@ class Calendar:
         share, qubits = limits.max_share, self._queue.held.qubits
         times, holds = (
             [each for each in claims if each.flow == new.flow and each.ends > new.starts]
-            for claims in (self.times(now, BOOKING_NS), self.holds(NEWCOMER_WAITS_NS))
+            for claims in (self.times(now, BOOKING_NS), self.holds(NEWCOMER_WAITS_NS, now))
         )
         for own, amount, most in (
             (times, new.amount, share),
@@ -210,5 +242,80 @@ class Calendar:
         return over_limit("max_share", wait_ns) if wait_ns > 0 else None
 
     def charge(self, job: Job, cost_ns: float) -> None:
-        if job.limits and job.terms.deadline_ns <= BOOKING_NS:
-            self._meters[job.flow].owed_ns += cost_ns
+        if job.terms.deadline_ns <= BOOKING_NS and (job.window or job.limits):
+            (job.window.meter if job.window else self._meters[job.flow]).owed_ns += cost_ns
+
+    # Windows
+
+    def spared(self, job: Job, is_pressing: bool, now: int) -> float:
+        """The part of its time that a queued job leaves to windows, other than its own.
+
+        A short job leaves less or none, as far as their orders could wait for it. They wait for
+        only one job of a flow that `is_pressing`, in case their first has a tight deadline.
+        """
+        limit = max(job.deadline - now, 1)
+        part = sum([self.unclaimed(s, now) for s in self._slices.near() if s is not job.window])
+        if limit > NEWCOMER_WAITS_NS:
+            later = [c for c in self._slices.claims("part", now) if c.starts > now + SECOND]
+            return min(max(part, sum(peak(later, Claim("", 0, job.deadline, now)))), 1)
+        waits_ns = self._slices.tightest_ns() if part and not is_pressing else 0
+        if job.terms.confidence < _SURE and limit > (1 - part) * waits_ns:
+            return min(part, 1)  # It may well run on until its deadline.
+        return min(max(1 - (1 - part) * max(waits_ns / limit, 1), 0), 1)
+
+    def fits(self, job: Job, window: Slice, part: float, plan: Plan, now: int) -> bool:
+        """Whether the window alone could serve the job, which would claim that `part` if long."""
+        terms, free = job.terms, self.unclaimed(window, now)
+        if plan.kept_ns > BRIEF_HOLD_NS:
+            own = [c for c in self.holds(BRIEF_HOLD_NS, now, own=window) if c.flow == job.flow]
+            if peak(own, Claim(job.flow, 0, now + 1, now))[0] + plan.most_held > window.qubits:
+                return False
+        if part:
+            ends = now + terms.period_ns * terms.periods if terms.periods else job.deadline
+            return part <= free and ends <= window.ends + self._slices.lag_ns(now)
+        return (
+            now + window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
+            <= job.deadline
+        )
+
+    def judge_window(
+        self, new: Slice, limits: Limits | None, now: int
+    ) -> tuple[Quote | None, int | None]:
+        """The refusal, if any, and the nearest start on the wall clock that has room.
+
+        A window borrows nothing, as another could follow at once.
+        """
+        lag_ns, reserve = self._slices.lag_ns(now), self._reserve
+        claim = Claim(new.flow, new.part, new.ends + lag_ns, max(new.starts + lag_ns, now))
+        length_ns, qubits = claim.ends - claim.starts, self._queue.held.qubits
+        share = limits.max_share if limits else 1.0
+
+        def lacks_time(own: float, others: float) -> bool:
+            own += new.part - 1e-9
+            most = 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
+            return own > min(_cap(reserve, True), share) or own + others > most
+
+        def lacks_qubits(own: float, others: float) -> bool:
+            own += new.qubits - 1e-9
+            return own > math.ceil(share * qubits) or holds_too_many(
+                qubits, own + others, 0, reserve
+            )
+
+        checks = (
+            (self.times(now, NEWCOMER_WAITS_NS), lacks_time),
+            (self.holds(NEWCOMER_WAITS_NS, now), lacks_qubits),
+        )
+        for reach_ns in 0, length_ns, 32 * length_ns, NEVER:
+            ends = min(claim.ends + reach_ns, now + MAX_AHEAD_MS * MS)
+            within = Claim(new.flow, 0, ends, max(claim.starts - reach_ns, now))
+            if (nearest := _nearest_start(claim, within, checks)) is not None:
+                break
+        quote = self.beyond_limits(claim, new.qubits, length_ns, limits, now) if limits else None
+        if nearest == claim.starts and not quote:
+            return None, None
+        if quote and quote.retry_after_ms is None:
+            return quote, None
+        quote = (
+            over_limit("max_share") if quote else Quote(0.0, Reason.OVER_SHARE, cause=Cause.RESERVE)
+        )
+        return quote, None if nearest is None else nearest - lag_ns

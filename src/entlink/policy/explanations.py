@@ -203,7 +203,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
     """Why the job's chance is too low."""
     terms, delays = job.terms, job.delays
 
-    is_booked = schedule.bookings.lines or schedule.standing.part
+    is_booked = schedule.bookings.lines or schedule.standing.part or job.spared
     is_idle = not (is_held or schedule.queue.entries or is_booked)
 
     def would_do(
@@ -285,8 +285,7 @@ def fits_an_idle_link(
         keep = reserve**2 if is_small else reserve
         late_ns += int(keep * max(terms.deadline_ns - NEWCOMER_WAITS_NS, 0))
     chance = alone(plan, terms, is_warm=False, late_ns=late_ns)
-    holds = plan.fullest(plan.pairs, plan.alone) if plan.kept_ns > SECOND else []
-    held = sum([count for _, count in holds])
+    held = plan.most_held if plan.kept_ns > SECOND else 0
     is_too_long = least_deadline_ns(plan.alone.time[0], reserve) > 0.99 * terms.deadline_ns
     if is_too_long or (held and holds_too_many(link.qubits, held, 0, reserve)):
         return 0.0

@@ -1,7 +1,6 @@
 """What a queued order takes from the reserve, and what its holds cost the orders that booked."""
 
 from entlink.policy.bookings import ROUND_NS
-from entlink.policy.calendar import Claim
 from entlink.policy.entries import Entry
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
@@ -18,8 +17,7 @@ def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
         busy_ns += schedule.bookings.claim(entry.rank, 0.0, now)[0]
         if busy_ns > limit - entry.kept_ns:
             return True
-        claim = Claim(job.flow, entry.work.time[0] / limit, entry.expires, now)
-        if not calendar.has_time(claim, now, is_whole=job.terms.hold_ns > BRIEF_HOLD_NS):
+        if not calendar.has_time(job, entry.work.time[0] / limit, entry.expires, now):
             return True
     is_slow = entry.plan.kept_ns > BRIEF_HOLD_NS
     return is_slow and not calendar.has_qubits(entry, schedule.reserve_for(job), now)

@@ -9,6 +9,7 @@ from entlink.model.delays import Delays
 from entlink.model.orders import CounterOffer, Limits, Terms, group_of
 from entlink.model.reservation import Reservation
 from entlink.model.time import NEVER
+from entlink.policy.windows import Slice
 
 
 class Job(Struct, eq=False):
@@ -52,6 +53,10 @@ class Job(Struct, eq=False):
     # The policy sets these.
     rank: int = 0
     """The job's place in the queue. The lowest is served first."""
+    window: Slice | None = None
+    """The open window that the job has named, if it fits there."""
+    spared: float = 0.0
+    """The part of its time that a queued job's chance leaves to other windows' orders."""
     stream_weight: int = 0
     """If above 0, a measured job has no place in the queue, but this part of the gaps."""
     owed_until: int = 0

@@ -105,6 +105,11 @@ class Plan:
     cost_ns: float = field(init=False)
     """The order's time at the head of the queue, and its part of the qubits' time."""
 
+    @property
+    def most_held(self) -> int:
+        """On an idle link."""
+        return sum([count for _, count in self.fullest(self.pairs, self.alone)])
+
     def __post_init__(self) -> None:
         self.alone = self._work(self.pairs, [])
         held_ns = self.kept_ns * self.pairs / self.source.qubits if self.recipe else 0.0

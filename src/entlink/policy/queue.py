@@ -140,6 +140,9 @@ class Queue(metaclass=Slotted):
         if chance > 0.5:
             chance, holds = 0.0, sorted(holds + taken)
         taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
+        if job.spared:
+            taken_ns = kept_ns = kept_ns + job.spared * max(expires - now, 0)
+            keep += job.spared
         claim = NOTHING
         if bookings.lines:
             claim = bookings.claim(rank, self.waste_ns(plan), now)

@@ -163,7 +163,7 @@ def _hoards(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry and the slow holds before it together take the reserve of qubits."""
     if entry.plan.kept_ns <= BRIEF_HOLD_NS:
         return False
-    others = schedule.calendar.held(entry.job, BRIEF_HOLD_NS, now + int(entry.start_ns))
+    others = schedule.calendar.held(entry.job, BRIEF_HOLD_NS, int(entry.start_ns), now)
     own = entry.most_held
     return others > 0 and holds_too_many(schedule.link.qubits, own + others, 0, schedule.reserve)
 

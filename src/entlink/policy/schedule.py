@@ -32,6 +32,7 @@ from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.squeezes import squeezing
 from entlink.policy.standing import Standing
+from entlink.policy.windows import Slice, Slices
 
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Bookings are taken to be slowed by the mean of the held qubits over this long."""
@@ -52,6 +53,7 @@ class Schedule(ABC):
     def __init__(self, link: Calibration, reserve: float) -> None:
         self.reserve = reserve
         self.held = HeldQubits(link.qubits)
+        self.slices = Slices()
         self._clock = 0
         self.begin(0, link, link, 0)
 
@@ -69,7 +71,7 @@ class Schedule(ABC):
         """The link as orders find it now."""
         self.standing, self.bookings = Standing(), Bookings()
         self.queue = Queue(self.standing, self.bookings, self.held, now)
-        self.calendar = Calendar(self.queue, self.bookings, self.reserve)
+        self.calendar = Calendar(self.queue, self.bookings, self.slices, self.reserve)
         self.lobby = Lobby()
         self._counted_until = now  # the bookings have been credited with the gaps before this
         self.set_rate(1.0)
@@ -139,7 +141,7 @@ class Schedule(ABC):
         """The qubits that others hold for long. Later orders cannot shrink a job's ration."""
         if job.reservation and job.reservation.place is Place.HELD:
             return job.reservation.held
-        return self.calendar.held(job, NEWCOMER_WAITS_NS, self._counted_until + SECOND)
+        return self.calendar.held(job, NEWCOMER_WAITS_NS, SECOND, self._counted_until)
 
     def reserve_for(self, job: Job) -> float:
         return job.reservation.reserve_within(self.reserve) if job.reservation else self.reserve
@@ -153,7 +155,12 @@ class Schedule(ABC):
         if entry:
             plan, behind_ns = entry.plan, entry.rank - job.deadline
             held = self._held_beside(job) if plan.may_hoard else 0
-            place = min(plan.worth, TIGHT), max(behind_ns, 0), round(100 * entry.keep), held
+            place = (
+                min(plan.worth, TIGHT),
+                max(behind_ns, 0),
+                round(100 * max(entry.keep - job.spared, 0)),
+                held,
+            )
         percent = math.ceil(100 * self.reserve_for(job))
         job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part)
 
@@ -161,7 +168,22 @@ class Schedule(ABC):
         """The part of the link that the job may book. A standing job can keep what it has."""
         own, others = self.calendar.booked(job, now)
         has = booking.part if (booking := self.standing.bookings.get(job)) else 0.0
-        return min(has + max(allowed(1, others, self.reserve) - own, 0), 1 - self.reserve)
+        in_window = self.calendar.unclaimed(job.window, now) if job.window else 0
+        return min(has + max(allowed(1, others, self.reserve) - own, in_window), 1 - self.reserve)
+
+    def set_windows(self, slices: list[Slice], now: int) -> None:
+        """Later orders must leave these their time within the long jobs that are already queued."""
+        self.slices.set(slices)
+        for entry in self.queue.entries:
+            if (more := self.calendar.spared(entry.job, False, now) - entry.job.spared) > 0:
+                entry.job.spared, entry.keep = entry.job.spared + more, entry.keep + more
+                entry.kept_ns += more * max(entry.expires - now, 0)
+
+    def use_window(self, job: Job, window: Slice, now: int) -> None:
+        """A job that does not fit is judged as any other. One that does is within its share."""
+        if self.calendar.fits(job, window, self.part_of(job), self.plan(job, TIGHT), now):
+            job.window, job.limits = window, job.limits and replace(job.limits, max_share=1.0)
+            self.slices.note(window, job.terms.deadline_ns)
 
     def part_of(self, job: Job) -> float:
         """About how much of the link the job will claim. A short one claims nothing."""
@@ -172,9 +194,10 @@ class Schedule(ABC):
         return self.plan(job, TIGHT).alone.time[0] / terms.deadline_ns if is_long else 0.0
 
     def soonest_end_ns(self, now: int) -> float:
-        """How soon the first booking or standing order ends, or 0 if there is none."""
+        """How soon the first booking, standing order or window ends, or 0 if there is none."""
         ends = [float(booking.cadence.ends - now) for booking in self.standing.bookings.values()]
         ends += filter(None, [self.bookings.soonest_end_ns(now)])
+        ends += [claim.ends - now for claim in self.slices.claims("part", now)]
         return min(ends, default=0.0)
 
     def count_gap(self, now: int) -> None:
@@ -347,6 +370,8 @@ class Schedule(ABC):
         """Beyond what they booked, bookings are owed only time that no queued job was promised."""
         queue, bookings, reserve = self.queue, self.bookings, self.reserve
         part, most = bookings.part, self.standing.free * bookings.speed - reserve
+        if self.slices.all:
+            most -= sum([self.calendar.unclaimed(each, now) for each in self.slices.near()])
         most = max(most, bookings.booked + reserve / 8)
         bookings.share_out(min(most, part))
         before, part = queue.claims(now), bookings.part

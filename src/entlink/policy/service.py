@@ -178,8 +178,11 @@ def _following(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Wo
         others = [(free_at - at, count) for free_at, count, own in busy if not own]
         steady_rate = partial(_steady_rate, source, kept_ns)
         wait, free, since = 1 / steady_rate(qubits), qubits - sum([c for _, c in others]), 0.0
-        for free_at, count in others:
-            at += (1 - wait * _interpolated(steady_rate, free, qubits)) * (free_at - since)
+        left = rest * wait
+        for free_at, count in others:  # A hold slows the order only until either of them ends.
+            speed = wait * _interpolated(steady_rate, free, qubits)
+            slowed_ns = min(free_at - since, left / speed)
+            at, left = at + (1 - speed) * slowed_ns, left - speed * slowed_ns
             free, since = free + count, free_at
         at += rest * wait
         variance, third = variance + rest * wait**2, third + 2 * rest * wait**3

@@ -4,6 +4,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.policy import starts
 from entlink.policy.duration import Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
+from entlink.policy.interruptions import shares_halves
 from entlink.policy.plans import NEWCOMER_WAITS_NS
 from entlink.policy.queue import Queue
 from entlink.policy.standing import Booking
@@ -16,7 +17,8 @@ def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> 
     """What going first costs each job behind the new one. None if one cannot afford it.
 
     The part `keep` of the time before each long one must stay free. But the order of a flow
-    that `is_light` can use a job's reserve, however that job is faring.
+    that `is_light` can use a job's reserve, however that job is faring. Only a window's order
+    can use what a job has spared for windows.
     """
     entries, position = queue.entries, queue.position_of(new.rank)
     if position == len(entries):
@@ -60,9 +62,16 @@ def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> 
             added = added_risk(entry, ends, risks, now)
         kept_ns = entry.kept_ns
         if added is None:
-            kept_ns = entry.reserve_ns(now) - (after[0] - before[0]) / standing.free
+            lost_ns = (after[0] - before[0]) / standing.free
+            if new.job.window and not is_long:  # It has spared that time, be it early or late.
+                if shares_halves(new.plan, entry.plan):  # Those that it loses shorten the new one.
+                    lost_ns = min(lost_ns, new.time[0] / standing.free)
+                kept_ns -= min(lost_ns, max(limit, 0))
+            else:
+                kept_ns = entry.reserve_ns(now) - lost_ns
             least_ns = entry.keep * (limit - NEWCOMER_WAITS_NS - _BURST_NS)
-            if not (is_light and kept_ns >= max(least_ns, 0)):
+            least_ns = 0 if new.job.window else max(least_ns, entry.job.spared * limit, 0)
+            if not (is_light and kept_ns >= least_ns):
                 return None
         if added != 0 or leaves or is_begun:
             changes.append(Change(entry, work, time, added or 0.0, kept_ns, entry.keep))
@@ -94,7 +103,7 @@ def squeezing(
         kept_ns, keep = entry.kept_ns, entry.keep
         if added is None:
             kept_ns, more_ns = entry.reserve_ns(now), ends[1][0] - ends[0][0]
-            if not 0 < more_ns <= most * kept_ns:
+            if not 0 < more_ns <= most * (kept_ns - entry.job.spared * (entry.expires - now)):
                 return None
             kept_ns, keep = kept_ns - more_ns, keep * (1 - more_ns / kept_ns)
         changes.append(Change(entry, entry.work, entry.time, added or 0.0, kept_ns, keep))

@@ -30,7 +30,7 @@ from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import explanations, starts
-from entlink.policy.calendar import Claim, most_for_standing
+from entlink.policy.calendar import most_for_standing
 from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
@@ -108,8 +108,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
         return refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
-    claim = Claim(job.flow, new.part + sum(staying) - standing.part, new.cadence.ends, now)
-    if claim.amount > most + 1e-6 or not schedule.calendar.has_time(claim, now, is_whole=True):
+    part = new.part + sum(staying) - standing.part
+    if part > most + 1e-6 or not schedule.calendar.has_time(job, part, new.cadence.ends, now):
         return refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
@@ -198,10 +198,10 @@ def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -
     if is_over_share := cause in (Cause.RESERVE, Cause.SHARE):
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
-        sizes = range(math.floor(schedule.room_for(job, now) * 64), 0, -1)
-        claims = (Claim(job.flow, size / 64, now + for_ns, now) for size in sizes)
-        fitting = (c for c in claims if schedule.calendar.has_time(c, now, is_whole=True))
-        most = next((claim.amount for claim in fitting), 0.0)
+        parts = (n / 64 for n in range(math.floor(schedule.room_for(job, now) * 64), 0, -1))
+        most = next(
+            (p for p in parts if schedule.calendar.has_time(job, p, now + for_ns, now)), 0.0
+        )
         job.search = _search(schedule.link, schedule.rate, terms, job.delays, most)
     most = most_for_standing(for_ns, schedule.reserve)
     if cause is Cause.RESERVE and not _share(schedule.calibrated, 1.0, terms, job.delays, most):

@@ -119,6 +119,7 @@ def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: 
     holds = _holds(queue, in_front, "", max(begins, now + ahead[0]), now)
     work = plan.work(job.remaining, sorted(holds + _slipping(queue.entries[position:], begins)))
     kept_ns = keep * max(expires - begins - NEWCOMER_WAITS_NS, 0)
+    kept_ns, keep = kept_ns + job.spared * max(expires - begins, 0), keep + job.spared
     entry = Entry(job, plan, rank, expires, work, work.time, keep=keep, kept_ns=kept_ns)
     entry.start_ns, entry.counted = ahead[0], job.remaining
     entry.time = _time(entry, in_front, now)

@@ -32,6 +32,8 @@ def answer(
                     return listing.followed(store, question)
                 case queries.FindOrder():
                     return listing.found(store, question)
+                case queries.ListWindows():
+                    return listing.windows(store, question)
                 case queries.GetChanges():
                     return feed.changes(store, question)
                 case queries.GetState():

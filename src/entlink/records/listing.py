@@ -7,6 +7,7 @@ from msgspec import Meta, msgpack
 
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Quote, Reason
+from entlink.model.windows import Window
 from entlink.records import feed, tables
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, NOBODY, Row
@@ -24,6 +25,7 @@ _Place = tuple[queries.Hour, str, Annotated[int, Meta(ge=0, le=(1 << 63) - 1)], 
 """An hour, a link, `opened` and a name. With no link, nothing of the hour has been listed."""
 
 _decode_refused = msgpack.Decoder(RefusedOrder).decode
+_decode_window = msgpack.Decoder(Window).decode
 
 
 def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
@@ -86,6 +88,25 @@ def found(store: Store, question: queries.FindOrder) -> OrdersAnswer:
     refusals = (one for _, one in refused(store, of, links, flow_of(name)) if one.order == name)
     latest = max(refusals, key=lambda one: one.at_ms, default=None)
     return OrdersAnswer(rows[:100], feed.cursor(store, store.counts()["changes"]), None, latest)
+
+
+def windows(store: Store, question: queries.ListWindows) -> queries.WindowsAnswer:
+    of, (after,) = question.of, place_of(question.after, tuple[str]) or ("",)
+    answer, where = queries.WindowsAnswer([]), f"kind = {tables.WINDOWS} AND hour >= ?"
+    store.db.check_whole(tables.NOTES, where, of.since)
+    links = {link for (link,) in store.db.run(f"SELECT link FROM notes WHERE {where}", of.since)}
+    for link in (link for link in links_in(of, links) if link > after):
+        notes = store.db.select(tables.NOTES, f"WHERE {where} AND link = ?", of.since, link)
+        kept = (packed for note in notes for _, packed in tables.entries_of(note[4]).values())
+        for each in sorted(map(_decode_window, kept), key=lambda each: each.start_ms):
+            node, app, _ = each.name.split("/")
+            is_wanted = is_in(of, (node, app, each.app_id, "", NOBODY))
+            if is_wanted and each.start_ms // HOUR_MS < of.until:
+                answer.rows.append((link, each))
+        if len(answer.rows) >= question.limit:
+            answer.next = bookmark(link)
+            break
+    return answer
 
 
 def refused(

@@ -17,7 +17,7 @@ from entlink.records import feed, rows, tables, upkeep
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store, Writer
-from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, Entries, NoteKey
+from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS, Entries, NoteKey
 from entlink.wire import recording
 from entlink.wire.queries import Changes, GetChanges
 from entlink.wire.recording import (
@@ -30,6 +30,7 @@ from entlink.wire.recording import (
     OldUsage,
     Span,
     Stored,
+    WindowNote,
 )
 from entlink.wire.records import Record
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY, NOTHING
@@ -160,7 +161,10 @@ class Recorder:
                     self._rows.append(row := rows.row_of(link, record, phase))
                     self._repeats.add(row)
         for note in batch.notes:
-            said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
+            if isinstance(note, WindowNote):
+                said = _windows(note)
+            else:
+                said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
             self._notes += (each for each in said if self._is_own(node, each[0][2]))
             if isinstance(note, OldUsage) and self._is_own(node, note.link):
                 self._spans.append(note)
@@ -229,6 +233,12 @@ def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:
         yield (SHEET, hour, old.link, ""), {tuple(key): [version, list(amount)]}
     for (hour, *key), version, opened in old.open:
         yield (SHEET, hour, old.link, ""), {(*key, opened): [version, list(NOTHING)]}
+
+
+def _windows(note: WindowNote) -> Iterator[tuple[NoteKey, Entries]]:
+    for each in note.windows:
+        entry = {(each.name, each.opened): [list(each.progress), tables.encode(each)]}
+        yield (WINDOWS, (each.end_ms - 1) // HOUR_MS, note.link, ""), entry
 
 
 def _totals(node: str, totals: recording.Totals) -> Iterator[tuple[NoteKey, Entries]]:

@@ -14,7 +14,7 @@ from entlink.records.database import Database, StoreError, Values, marks, withou
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
 from entlink.records.rows import LAPSED, OPEN, Row
 from entlink.records.sqlite import Sqlite
-from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
+from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
@@ -180,7 +180,7 @@ class Writer:
                 entries = notes[key] = _newest(entries)
             if not newer.keys().isdisjoint(entries):
                 changed[key] = entries
-        self._stale.update(key[1:3] for key in changed if key[0] != REFUSED)
+        self._stale.update(key[1:3] for key in changed if key[0] not in (REFUSED, WINDOWS))
         encoded = ((*key, tables.encode(entries), 0) for key, entries in changed.items())
         self.db.put(NOTES, self._numbered(encoded))
 

@@ -9,7 +9,7 @@ from entlink.records.rows import FINISHED, Row
 
 VERSION = 1
 
-KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN = range(6)
+KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, WINDOWS = range(7)
 """The kinds of note. Each but the first maps keys to values, of which the greater is right.
 
     KNOWN     a link's `Known`, with no hour
@@ -19,6 +19,7 @@ KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN = range(6)
     SHEET     an old release's usage: (requester, receiver, part) -> (version, amount)
     FROZEN    the sums of pruned rows: an unsettled order's stamp -> (how far on it was, `Sums`),
               and -1 -> (how far on all were, the others' `Sums`, those stamps)
+    WINDOWS   by the hour of their end: (name, `opened`) -> (how far on it is, the `Window`)
 """
 
 

@@ -7,7 +7,7 @@ from entlink.records import sums, tables
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, OPEN
 from entlink.records.store import Store, Writer
-from entlink.records.tables import FROZEN, HOLDS, REFUSALS, REFUSED, SHEET
+from entlink.records.tables import FROZEN, HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS
 from entlink.wire.usage import DAY_S, HOUR_MS, HOUR_S, HOURS_A_DAY, ROW_DAYS, SUM_DAYS
 
 _ORDERS_A_STEP = 20_000
@@ -117,6 +117,7 @@ def _drop_sums(store: Store, writer: Writer, now_s: int) -> bool:
         known.dropped_ms = max(known.dropped_ms, end * HOUR_MS)
     db.run(f"DELETE {of_day}", *links)
     db.run(f"DELETE FROM notes WHERE kind IN {kinds} AND hour >= ? AND hour < ?", first, end)
+    db.run(f"DELETE FROM notes WHERE kind = {WINDOWS} AND hour < ?", end)
     db.run("DELETE FROM stale WHERE hour >= ? AND hour < ?", first, end)
     db.run("DELETE FROM days WHERE day = ?", days[0])
     return True

@@ -7,6 +7,7 @@ from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Limits, Quote, Reason, Terms
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
+from entlink.model.windows import Window
 from entlink.wire.records import (
     Covered,
     Doubt,
@@ -193,6 +194,26 @@ class OfReceiver(Struct, frozen=True, array_like=True, tag=105):
     """It is None if the receiver does not accept that application's orders."""
     taking_ns: int
     """The receiver's usual lag. Unless it shares its node's clock, that includes the way back."""
+
+
+class KnownWindows(Struct, frozen=True, array_like=True, tag=121):
+    """All that the sender's disk has. It comes before the `Summary`."""
+
+    windows: tuple[Window, ...]
+
+
+class WantWindow(Struct, frozen=True, array_like=True, tag=122):
+    """To the lead. It is answered by `WindowRefused`, or by a window of that name."""
+
+    number: int
+    window: Window
+    limits: Limits | None
+
+
+class WindowRefused(Struct, frozen=True, array_like=True, tag=123):
+    number: int
+    quote: Quote
+    free_start_ms: int | None = None
 
 
 class Strain(Struct, frozen=True, array_like=True, tag=36):
@@ -432,6 +453,9 @@ PeerMessage = (
     | Chosen
     | AskReceiver
     | OfReceiver
+    | KnownWindows
+    | WantWindow
+    | WindowRefused
     | Strain
     | WallTime
     | Drains

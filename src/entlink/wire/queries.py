@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.windows import Window
 
 FIRST_HOUR, END_HOUR = -24 << 24, 24 << 24
 MAX_PAGE = 20_000
@@ -189,6 +190,20 @@ class OrdersAnswer(_Message):
     """For `FindOrder`: the latest that is kept of that name."""
 
 
+class ListWindows(_Message):
+    """The windows that overlap the selection's hours, by link and start."""
+
+    of: Selection = Selection()
+    after: Cursor = ""
+    limit: Limit = 1000
+
+
+class WindowsAnswer(_Message):
+    rows: list[tuple[str, Window]]
+    """Each comes after its link. A page ends with a whole link."""
+    next: str | None = None
+
+
 # Refusals and service levels
 
 
@@ -330,6 +345,9 @@ class Failure(_Message):
 
 Question = (
     GetUsage | ListOrders | FollowOrders | FindOrder | GetRefusals | GetLevels | GetState
-    | GetChanges
+    | GetChanges | ListWindows
 )  # fmt: skip
-Answer = UsageAnswer | OrdersAnswer | RefusalsAnswer | LevelsAnswer | StoreState | Changes | Failure
+Answer = (
+    UsageAnswer | OrdersAnswer | RefusalsAnswer | LevelsAnswer | StoreState | Changes | Failure
+    | WindowsAnswer
+)  # fmt: skip

@@ -22,6 +22,7 @@ import msgspec
 from msgspec import Struct, msgpack
 
 from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.windows import Window
 from entlink.wire.records import Record
 from entlink.wire.usage import Gap, Row, RowKey
 
@@ -120,7 +121,14 @@ class OldUsage(Struct, frozen=True, array_like=True, tag=True):
     """
 
 
-Note = Totals | OldUsage
+class WindowNote(Struct, frozen=True, array_like=True, tag=True):
+    """Windows as both disks have them. Both ends send theirs."""
+
+    link: str
+    windows: tuple[Window, ...]
+
+
+Note = Totals | OldUsage | WindowNote
 
 
 class Span(Struct, frozen=True, array_like=True):

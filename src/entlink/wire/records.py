@@ -16,6 +16,7 @@ from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
 from entlink.model.tickets import TICKET_PAIRS
 from entlink.model.time import NEVER
+from entlink.model.windows import Window
 from entlink.wire.usage import Counted
 
 REQUESTER, RECEIVER = 0, 1
@@ -35,6 +36,8 @@ class Ticket(Struct, frozen=True, array_like=True, omit_defaults=True):
     weight: float
     app_id: int = 0
     """It tells the requesting application from any other that has had its name."""
+    window: str = ""
+    """The ID of the application's window that the order is to use."""
 
 
 class Grant(Struct, frozen=True, array_like=True):
@@ -467,10 +470,18 @@ class Doubts(Struct, frozen=True, array_like=True, tag=19):
     """The link's usage may lack orders from before the next mark."""
 
 
+class WindowsChanged(Struct, frozen=True, array_like=True, tag=120):
+    """The lead reserves windows, and either end can end one."""
+
+    windows: tuple[Window, ...]
+    dropped: tuple[str, ...] = ()
+    """The names of some whose time is over, and whose places are needed."""
+
+
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
 TicketFact = TicketBook | BooksClosed | Doubts
-Fact = OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact
+Fact = OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact | WindowsChanged
 
 
 class Uncopied(Struct, frozen=True, array_like=True):

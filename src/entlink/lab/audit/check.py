@@ -37,6 +37,7 @@ from entlink.lab.audit.promises.readings import check_readings
 from entlink.lab.audit.promises.starts import check_start
 from entlink.lab.audit.promises.tickets import check_notices, check_ticket
 from entlink.lab.audit.promises.waiting import check_waits
+from entlink.lab.audit.promises.windows import check_windows
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
 from entlink.lab.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
@@ -117,6 +118,7 @@ def audit(
         first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
         rights = Entitlements(name, sharing, first_at)
         check_fairness(name, link.physics, rights, placed[name], disruptions, findings)
+        check_windows(name, link.physics, rights, placed[name], seen, disruptions, findings)
         ProgressChecker(link.physics, rights.reserve, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks

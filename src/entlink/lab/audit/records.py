@@ -109,6 +109,8 @@ class Sharing(_Record):
     node: str
     reserve: float = 0.25
     weights: dict[str, float] = {}
+    limits: dict[str, tuple[float, float]] = {}
+    """By application: its greatest share, and its longest duration in milliseconds."""
 
 
 class ClockSample(_Record):
@@ -189,6 +191,29 @@ class Submitted(_AboutOrder):
     """Its row of orders.csv, from 0."""
     deadline_at: Nanoseconds | None = None
     """When the requester's own clock reaches the deadline, if that clock is not the recorder's."""
+    window: str = ""
+    """The ID of the window that it names."""
+
+
+class Booked(Struct, frozen=True, gc=False):
+    """A window's terms. Its times are on the recorder's clock, if the lead's is right."""
+
+    pairs_per_s: float
+    qubits: int
+    starts: Nanoseconds
+    ends: Nanoseconds
+
+
+class WindowAsked(_ByApplication):
+    """A request about a window was made at `asked`. It is on record then, and with its answer."""
+
+    asked: Nanoseconds
+    peer: str
+    window: str
+    verb: Literal["reserve", "look_up", "cancel"]
+    state: Literal["asked", "reserved", "ended", "unknown", "refused"]
+    terms: Booked | None = None
+    reason: str | None = None
 
 
 Ending = Literal["returned", "refused", "unanswered", "given_up"]
@@ -220,6 +245,7 @@ class Refused(_AboutOrder):
     retry_after_ms: float | None = None
     counter_offers: tuple[Offer, ...] = ()
     cause: str | None = None
+    """If one of the operator's limits was in the way, its name."""
 
 
 class Acknowledged(_AboutOrder):
@@ -352,6 +378,7 @@ OrderRecord = (
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
     | Arrived | Timed | CpuLoad | Configured | Sharing | TicketsInDoubt | Waited | OrderRecord
+    | WindowAsked
 )  # fmt: skip
 
 

@@ -71,6 +71,12 @@ class Kind(StrEnum):
     STARVED = "starved"
     ABANDONED = "abandoned"
     SHARE_DENIED = "share_denied"
+    WINDOW_LOST = "window_lost"
+    WINDOW_REVIVED = "window_revived"
+    WINDOW_DENIED = "window_denied"
+    OUTSIDE_WINDOW = "outside_window"
+    OVERBOOKED = "overbooked"
+    OVER_LIMIT = "over_limit"
     SERVED_WHILE_DRAINED = "served_while_drained"
 
     @property

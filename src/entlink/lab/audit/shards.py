@@ -28,7 +28,7 @@ class Shard(Struct):
         number, shard_of = self.number, self.of_order.get
         for record in whole:
             order = getattr(record, "order", None)
-            if type(record) is records.TicketsInDoubt:
+            if isinstance(record, records.TicketsInDoubt | records.WindowAsked):
                 if self.of_link.get(link_between(record.node, record.peer), 0) == number:
                     yield record
             elif order is None or shard_of(order, 0) == number:

@@ -123,8 +123,13 @@ class NodeProcess(Process):
         """Weights change at a reload, and the reserve only at a start."""
         apps, last = self.config.applications, self.sharing[-1]
         weights = {name: app.weight for name, app in apps.items() if app.weight != 1}
-        if (reserve, weights) != (last.reserve, last.weights):
-            self.sharing.append(Sharing(self.loop.now, self.name, reserve, weights))
+        limits = {
+            name: (app.limits.max_share, min(app.limits.max_duration_ms, NEVER))
+            for name, app in apps.items()
+            if app.limits
+        }
+        if (reserve, weights, limits) != (last.reserve, last.weights, last.limits):
+            self.sharing.append(Sharing(self.loop.now, self.name, reserve, weights, limits))
 
     def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[int], None]:
         """Remove the link to `peer`, and perhaps that node too.

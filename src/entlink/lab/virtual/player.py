@@ -69,6 +69,7 @@ class Placed(NamedTuple):
     id: str | None
     bases: Sequence[Basis]
     submitted: int
+    window: str = ""
 
 
 class ReceivedGroup(NamedTuple):
@@ -151,11 +152,14 @@ class QuirkyPlayer(Player):
         id: str | None = None,
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
         is_made_up: bool = False,
+        window: str = "",
     ) -> ClientOrder:
         """By default the receiver is the application of the same name, and the ID is its own."""
         self._notebook.orders_placed += 1
         id = None if is_made_up else id or f"o{self._notebook.orders_placed}"
-        return self.place_as(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
+        return self.place_as(
+            Placed(peer, receiver or self._app, terms, id, bases, self._clock(), window)
+        )
 
     def note_leg(self, leg: ClientOrder) -> None:
         """A group has placed this order. No successor will place it again."""
@@ -292,22 +296,31 @@ class QuirkyPlayer(Player):
                 self._notebook.received.append(ReceivedGroup(group, *times))
 
     def place_as(self, placed: Placed) -> ClientOrder:
-        peer, receiver, terms, id, bases, submitted = placed
+        peer, receiver, terms, id, bases, submitted, window = placed
         order = self._session.place(
-            peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted
+            peer,
+            receiver,
+            terms,
+            self._clock(),
+            id=id,
+            bases=bases,
+            submitted=submitted,
+            window=window,
         )
         self._open[order.name] = order
         self._notebook.open[order.name] = placed._replace(id=order.name.rpartition("/")[2])
-        self._record_submission(order, receiver, terms, submitted)
+        self._record_submission(order, receiver, terms, submitted, window)
         return order
 
     def _record_submission(
-        self, order: ClientOrder, receiver: str, terms: Terms, submitted: int
+        self, order: ClientOrder, receiver: str, terms: Terms, submitted: int, window: str = ""
     ) -> None:
         asked = records.Asked(**structs.asdict(terms))
         deadline_at = self._true_time(submitted + terms.deadline_ns)
         about = self._about(order.name, submitted)
-        self._record(records.Submitted(*about, order.peer, receiver, asked, None, deadline_at))
+        self._record(
+            records.Submitted(*about, order.peer, receiver, asked, None, deadline_at, window)
+        )
 
     def _follow(self, order: ClientOrder) -> None:
         super()._follow(order)

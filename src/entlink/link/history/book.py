@@ -33,6 +33,7 @@ from entlink.model.counts import count_down
 from entlink.model.names import ends_of, origin_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
+from entlink.model.windows import Window, news_among
 from entlink.storage import interface as storage
 from entlink.wire.records import (
     STAMP_BITS,
@@ -53,6 +54,7 @@ from entlink.wire.records import (
     StrayVerdict,
     StrayVerdicts,
     TicketBook,
+    WindowsChanged,
 )
 
 _MAX_ANCESTRY = 32
@@ -104,6 +106,7 @@ class Book(metaclass=Slotted):
         """It matters only at a start, so no checkpoint keeps it."""
         self.drains = Drains()
         self.shelf = Shelf()
+        self.windows: dict[str, Window] = {}
         self.untold = UntoldOrders(node)
         self.untold_copies = UntoldOrders(node)
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
@@ -258,6 +261,10 @@ class Book(metaclass=Slotted):
                 self.bequeathed = entry
             case StrayVerdicts(verdicts):
                 self._strays = stray_verdicts.joined(self.strays, verdicts)
+            case WindowsChanged(windows, dropped):
+                for name in dropped:
+                    self.windows.pop(name, None)
+                self.windows |= {each.name: each for each in news_among(windows, self.windows)}
             case Drains():
                 self.drains = entry
             case TicketBook() | BooksClosed() | Doubts() | EpochClosed():
@@ -305,6 +312,8 @@ class Book(metaclass=Slotted):
             yield self.drains
         if strays := self.strays:
             yield StrayVerdicts(strays)
+        if self.windows:
+            yield WindowsChanged(tuple(self.windows.values()))
         yield from self.shelf.snapshot()
         yield from self.untold_copies.entries() + self.untold.entries()
         for order in self.open.values():

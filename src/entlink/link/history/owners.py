@@ -27,8 +27,10 @@ class Owners:
         return order
 
     def is_removed(self, order: LinkOrder) -> bool:
-        """An application that is newer than this node's files is not."""
-        name, id = _owner_of(order)
+        return self.has_lost(*_owner_of(order))
+
+    def has_lost(self, name: str, id: int | None) -> bool:
+        """Whether the application is removed. One that is newer than this node's files is not."""
         if present := self._applications.get(name):
             return id is not None and id < present.first_id
         return (id or 0) <= self._last_id

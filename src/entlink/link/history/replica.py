@@ -53,6 +53,7 @@ from entlink.wire.records import (
     OrderStopped,
     RecordedVerdict,
     TicketFact,
+    WindowsChanged,
 )
 
 
@@ -70,7 +71,7 @@ _UNWATCHED = frozenset((Accepted, OrderArchived, Found))
 _FOLDED = frozenset((Accepted, Acked, Decided))
 _BRISK_SYNC_NS = 2 * MS
 _SYNCS_TO_SPARE = 32
-_Watched = OrderOpened | Epoch | Change | Removed | TicketFact
+_Watched = OrderOpened | Epoch | Change | Removed | TicketFact | WindowsChanged
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
     OrderOpened: attrgetter("record.opened"),
@@ -434,7 +435,7 @@ class Replica:
             is_running = order and order.terms.is_resumable and not order.record.ended
             if is_running and fact.settled is None:
                 return False  # The fact that ends the order will make its losses safe too.
-        elif not isinstance(fact, Noted | TicketFact):
+        elif not isinstance(fact, Noted | TicketFact | WindowsChanged):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
         if type(fact) is OrderStopped and not fact.failure:

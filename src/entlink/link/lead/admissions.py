@@ -168,7 +168,12 @@ class Admissions:
         else:
             job = job or self._job(ticket, request.deadline, now, request.stands_for)
             job.limits = request.limits
-            self._judge(request, job, now)
+            if ticket.window and (
+                quote := self._guarded(ticket, now, self.reservations.windows.use, ticket, job, now)
+            ):
+                self._answer(ticket, limits.bounded(quote), now)
+            else:
+                self._judge(request, job, now)
 
     def failed(self, order: LinkOrder, now: int) -> None:
         """A failure counts against the stated chances if the link has served throughout."""

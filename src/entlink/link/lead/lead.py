@@ -44,6 +44,7 @@ class Lead(metaclass=Slotted):
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
+        self.windows = self._reservations.windows
         self._is_paused = self._skips_sets = False
         self._short_orders = self._reservations.short_orders
         self._streams = MeasuredStreams(end)

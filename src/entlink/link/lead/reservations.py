@@ -17,6 +17,7 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.timing import Timings
 from entlink.link.lead.track_record import TrackRecord
+from entlink.link.lead.windows import LeadWindows
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Reason
@@ -51,6 +52,7 @@ class Reservations:
         self.timings = Timings(end)
         self.short_orders = self.timings.short_orders
         self.track_record = TrackRecord()
+        self.windows = LeadWindows(end, epochs, self.policy, self.are_restored)
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -236,6 +238,7 @@ class Reservations:
         self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
         self.policy.set_rate(health.rate, health.toll)
         self._is_spoilt, self._paced = False, None
+        self.windows.follow(None, now)
 
     def _restore_all(self, now: int) -> None:
         end = self._end
@@ -253,6 +256,7 @@ class Reservations:
                 self.policy.await_readers(job, end.clock.at_least(now) + _RETURN_WITHIN_NS)
             else:
                 self.pace(order, job, False, now)
+        self.windows.follow(None, now)
 
     def _restore(self, order: LinkOrder, now: int, *, is_suspended: bool = False) -> Job | None:
         """Put the order back into the policy, unless it must wait for its qubits."""
@@ -271,6 +275,8 @@ class Reservations:
             self._pacing.defer(order, now)
             return None
         self.jobs[order.name] = job
+        if ticket.window and not is_suspended:
+            self._guarded(order, now, self.windows.use, ticket, job, now)
         if self._guarded(order, now, self.policy.restore, job, link_now) is False:
             del self.jobs[order.name]
             self._end.alarms[self._advance, order] = now + _TRIES_EVERY_NS

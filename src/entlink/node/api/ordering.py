@@ -4,7 +4,7 @@ from entlink.link import troubles
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import MADE_UP, order_name
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
@@ -35,7 +35,7 @@ class Ordering:
         unchecked: tuple[str, ...] = (),
     ) -> None:
         """`unchecked` has the other workers' neighbours that may have an order of this name."""
-        ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
+        ticket = self._ticket(name, connection, request, request.receiver, request.bases)
         if link is None:
             connection.send(client.Refused(name, no_link := refusal(Reason.NO_SUCH_LINK)))
             self._links.totals.refused("", connection.flow, ticket, no_link, now)
@@ -104,7 +104,7 @@ class Ordering:
         order: client.Order,
         now: int,
     ) -> None:
-        ticket = self._ticket(name, connection, order.terms, order.receiver, order.bases)
+        ticket = self._ticket(name, connection, order, order.receiver, order.bases)
         _refuse_id(link, connection, ticket, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
@@ -116,7 +116,7 @@ class Ordering:
         name = order_name(
             self._clients.config.name, connection.app, f"?{self._quotes}"
         )  # not a valid ID
-        ticket = self._ticket(name, connection, request.terms, "", ())
+        ticket = self._ticket(name, connection, request, "", ())
         quote = troubles.objection(link.end, ticket.terms, now)
         if quote := quote or link.end.ration.objection(ticket, now):
             connection.send(client.Quoted(request.ref, quote))
@@ -155,13 +155,13 @@ class Ordering:
         self,
         name: str,
         connection: ClientConnection,
-        terms: Terms,
+        request: client.Order | client.GetQuote,
         receiver: str,
         bases: tuple[Basis, ...],
     ) -> Ticket:
-        app = self._clients.config.applications[connection.app]
+        app, terms = self._clients.config.applications[connection.app], request.terms
         bases = bases if terms.mode == "measure" else ()
-        return Ticket(name, receiver, terms, bases, app.usable_weight, app.id)
+        return Ticket(name, receiver, terms, bases, app.usable_weight, app.id, request.window)
 
 
 def _may_make_up(connection: ClientConnection, order: client.Order) -> bool:

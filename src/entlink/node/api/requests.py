@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from typing import get_args
 
 from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
+from entlink.model.refusals import refusal
 from entlink.model.time import NEVER
 from entlink.node.api import absences, cancels, reports
 from entlink.node.api.absences import is_about, made_no_order
@@ -23,6 +25,7 @@ from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
 from entlink.node.service import statements
 from entlink.node.service.claims import Claim
+from entlink.node.service.windows import WindowRequest
 from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, REQUESTER
 
@@ -64,6 +67,7 @@ class Requests:
             client.Accept: self._accept,
             client.GetQuote: self._quote,
             client.GetReceiver: self._get_receiver,
+            **dict.fromkeys(get_args(WindowRequest), self._about_windows),
             client.LookUp: _contained(partial(answer_look_up, links, clients)),
             client.GetOrders: _contained(self._get_orders),
             client.GetLinks: _contained(self._get_links),
@@ -180,6 +184,14 @@ class Requests:
             link.far_receivers.ask(connection, request, now)
         else:
             connection.send(client.Receiver(request.ref))
+
+    def _about_windows(
+        self, connection: ClientConnection, request: WindowRequest, now: int
+    ) -> None:
+        if link := self._links.to(request.peer):
+            link.windows.ask(connection, request, now)
+        else:
+            connection.send(client.Windows(request.ref, [], refusal(Reason.NO_SUCH_LINK)))
 
     def _get_orders(
         self, connection: ClientConnection, request: client.GetOrders, now: int

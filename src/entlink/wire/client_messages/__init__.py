@@ -13,5 +13,5 @@ from entlink.wire.client_messages.requests import *
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
-    | Links | Report | Period | ProgramResults | Receiver | PastOrders | OwnUsage | Doubt
+    | Links | Report | Period | ProgramResults | Receiver | PastOrders | OwnUsage | Doubt | Windows
 )  # fmt: skip

@@ -7,6 +7,7 @@ from msgspec import Struct
 from entlink.model.orders import Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Calibration
 from entlink.model.processor import Limit, Matrix
+from entlink.model.windows import Window
 from entlink.wire.client_messages.requests import Landmark, snake_case
 
 State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
@@ -296,6 +297,17 @@ class Status(BaseEvent):
 class Orders(BaseEvent):
     ref: int
     orders: list[Status]
+
+
+class Windows(BaseEvent):
+    """Answers each request about windows, once both disks have what it says."""
+
+    ref: int
+    windows: list[Window]
+    """By their starts. A refusal, or a name that the client has no window of, gives none."""
+    refusal: Quote | None = None
+    free_start_ms: int | None = None
+    """The nearest start at which the link has room for the refused window."""
 
 
 class Results(BaseEvent):

@@ -18,6 +18,10 @@ DEFAULT_BASES = (Z, X)
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 ClientId = Annotated[str, Meta(pattern=CLIENT_PATTERN)]
+WindowId = ClientId
+OptionalId = Annotated[str, Meta(pattern=rf"{CLIENT_PATTERN}|^\Z")]
+WallTime = Annotated[int, Meta(ge=0, le=1 << 42)]
+"""In milliseconds since 1970."""
 OrderName = Annotated[str, Meta(max_length=300)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
@@ -122,11 +126,40 @@ class Order(_Request, omit_defaults=True):
     """The ID starts with the client's own and `~`, and the client has used it for no other."""
     unique_id: bool = False
     """Refuse the order as `catching_up`, if its acknowledgement would list `unchecked` peers."""
+    window: OptionalId = ""
+    """The ID of this application's open window on that link, if the order is to use one."""
 
 
-class GetQuote(_Question):
+class GetQuote(_Question, omit_defaults=True):
     peer: Name
     terms: Terms
+    window: OptionalId = ""
+
+
+class Reserve(_Question):
+    """Set a part of a link aside. Repeating it with the same `id` and terms is safe."""
+
+    id: WindowId
+    peer: Name
+    pairs_per_s: Annotated[float, Meta(gt=0, le=MAX_PAIRS)]
+    qubits: Annotated[int, Meta(ge=0, le=MAX_PAIRS)]
+    start_ms: WallTime
+    end_ms: WallTime
+
+
+class GetWindows(_Question, omit_defaults=True):
+    """This application's windows on one link, or for an operator all of them."""
+
+    peer: Name
+    window: OrderName = ""
+    """If given, only the one of this name."""
+
+
+class CancelWindow(_Question):
+    """End a window. The orders that it has let in go on."""
+
+    peer: Name
+    window: Annotated[str, Meta(min_length=1, max_length=300)]
 
 
 class GetReceiver(_Question, omit_defaults=True):
@@ -388,4 +421,5 @@ Request = (
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
     | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage | Retire | Noted
+    | Reserve | GetWindows | CancelWindow
 )  # fmt: skip

@@ -338,13 +338,22 @@ class Disruptions:
 
     def _disks_lost(self, story: Story, stamp: int, by: int = FOREVER) -> bool:
         """Whether, since that stamp, one end lost its disk before the other had caught up."""
-        since = self.clocks.earliest(stamp)
-        a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
+        return self._are_disks_lost(story.link, self.clocks.earliest(stamp), by)
+
+    def _are_disks_lost(self, link: str, since: int, by: int) -> bool:
+        a, b = (self._spells_of(node, LOSES_DISK) for node in link.split(":"))
         losses = list(product(a, b))
-        for fault, gone in self._faults_on(story.link):
+        for fault, gone in self._faults_on(link):
             if faults.removes_peer(fault):  # The end that it leaves has the only disk.
                 losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
-        return any(end >= since and start <= by for start, end in self._seconds(story.link, losses))
+        return any(end >= since and start <= by for start, end in self._seconds(link, losses))
+
+    def has_had(self, link: str, actions: Collection[str]) -> bool:
+        return any(fault.action in actions for fault, _ in self._faults_on(link))
+
+    def may_have_forgotten(self, link: str) -> bool:
+        """Whether both disks were ever lost, or the only one that a removed peer had left."""
+        return self._are_disks_lost(link, -FOREVER, FOREVER)
 
     def has_lost_both_disks(self, link: str) -> bool:
         a, b = (self._spells_of(node, LOSES_DISK) for node in link.split(":"))

@@ -43,6 +43,8 @@ class History:
         self.given_up: dict[tuple[str, str, int], int] = {}
         """By order, node and pair: when a client reported a loss that its successor lacks."""
         self.sharing: list[tuple[int, records.Sharing]] = []
+        self.windows: list[tuple[int, records.WindowAsked]] = []
+        """Each with the origin of its clock."""
         self.arrivals: dict[str, list[Interval]] = {}
         """By node."""
         self.timings: list[records.Timed] = []
@@ -67,6 +69,7 @@ class History:
             records.RunEnded: self._run_ended,
             records.Fault: self._fault,
             records.Sharing: lambda each: self.sharing.append((self._origin + each.t, each)),
+            records.WindowAsked: lambda each: self.windows.append((self._origin, each)),
             records.Arrived: self._arrived,
             records.Timed: self.timings.append,
             records.CpuLoad: lambda each: self.loads.append((self._origin, each)),
@@ -174,7 +177,7 @@ class History:
         story.terms = self._terms.setdefault(record.terms, record.terms)
         story.link = sys.intern(link_between(record.node, record.peer))
         story.peer, story.receiver_app = sys.intern(record.peer), sys.intern(record.receiver)
-        story.row = record.row
+        story.row, story.window = record.row, record.window
         story.submitted = self._origin + record.t
         if record.deadline_at is None:
             story.deadline = story.submitted + round(record.terms.deadline_ms * MS)

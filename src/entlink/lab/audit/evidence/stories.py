@@ -131,6 +131,7 @@ class Story(Struct, gc=False):
     peer: str = ""
     receiver_app: str = ""
     row: int | None = None
+    window: str = ""
     submitted: int = 0
     deadline: int = 0
 

@@ -37,9 +37,10 @@ BURST_S = 0.002
 HINDSIGHT_S = 60
 """An order with a shorter deadline counts against its application's earlier ones too."""
 NOT_ABOUT_SHARING = frozenset(
-    {"not_accepting", "over_receiver_limit", "id_in_use", "too_few_qubits"}
+    {"not_accepting", "over_receiver_limit", "id_in_use", "too_few_qubits", "window_closed"}
 )
 """Refusals by the applications' own doing, or for a limit that holds for everyone."""
+LIMITS = "max_share", "max_duration"
 SHORT_OF_CPU = "cpu"
 """It is an excuse only if other work was measured to fill an end's CPUs, within `CPU_SPAN_S`."""
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
@@ -103,6 +104,8 @@ def check_fairness(
     for claim in _owed(physics, rights.reserve, claims, sync_s):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
+        if story.refusal and story.refusal.cause in LIMITS and rights.has_limits:
+            continue
         if (is_shed := _is_rightly_shed(claim, claims, disruptions)) is None:
             findings.doubt(Doubt.BUSY_NODE)
         elif not is_shed and reason not in NOT_ABOUT_SHARING and disruptions.is_calm(story):

@@ -277,7 +277,9 @@ _HANDLERS: dict[type[events.Event], Callable[[Player, Any], None]] = {
 def _refused(about: tuple[int, str, str, str], quote: Quote) -> records.Refused:
     offers = tuple(records.Offer(_known(o.terms)[1], o.chance) for o in quote.counter_offers)
     reason, retry_ms = quote.reason or "", quote.retry_after_ms
-    return records.Refused(*about, reason, quote.chance, retry_ms, offers, quote.cause)
+    return records.Refused(
+        *about, reason, quote.chance, retry_ms, offers, quote.limit or quote.cause
+    )
 
 
 @lru_cache(maxsize=256)

@@ -62,6 +62,19 @@ class CaseWait(Struct, frozen=True):
     given_up_after_s: float | None = None
 
 
+class CaseWindow(Struct, frozen=True):
+    at_s: float
+    id: str
+    node: str
+    peer: str
+    pairs_per_s: float
+    qubits: int
+    from_s: float
+    until_s: float
+    steps: tuple[tuple[float, str], ...]
+    """When its application reserves it again, orders in it, looks it up or cancels it."""
+
+
 class Strike(Struct, frozen=True):
     fault: Fault
     moment: Moment
@@ -85,6 +98,7 @@ class Case(Struct, frozen=True):
     copying: CopyBounds | None = None
     """In place of the real bounds: which archives an empty end copies late, and how slowly."""
     groups: tuple[CaseGroup, ...] = ()
+    windows: tuple[CaseWindow, ...] = ()
     short_orders: tuple[CaseOrder, ...] = ()
     """The library makes up their IDs."""
     waits: tuple[CaseWait, ...] = ()
@@ -104,7 +118,7 @@ class Case(Struct, frozen=True):
         for r in (*self.requests, *self.short_orders):
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
-        yield from map(repr, (*self.groups, *self.waits))
+        yield from map(repr, (*self.groups, *self.waits, *self.windows))
         for strike in self.strikes:
             cue, step = strike.moment.cue, strike.moment.step
             after = f", after a record of {cue.__name__}" if cue else ""

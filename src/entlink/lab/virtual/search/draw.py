@@ -43,6 +43,7 @@ from entlink.lab.virtual.search.turmoil import draw_turmoil
 from entlink.lab.virtual.search.twists import TWISTS
 from entlink.lab.virtual.search.upkeep import with_upkeep
 from entlink.lab.virtual.search.waits import with_waits
+from entlink.lab.virtual.search.windows import with_windows
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import MIN_DEADLINE_MS, Terms
 from entlink.model.physics import werner_fidelity
@@ -241,7 +242,7 @@ def draw_tickets_case(seed: int) -> Case:
 
 
 def draw_lanes_case(seed: int) -> Case:
-    rng, others = Random(f"lanes/{seed}"), DRAWS.keys() - {"tickets", "lanes", "waits"}
+    rng, others = Random(f"lanes/{seed}"), DRAWS.keys() - {"tickets", "lanes", "waits", "windows"}
     return with_lanes(rng, DRAWS[rng.choice(sorted(others))](seed))
 
 
@@ -249,6 +250,12 @@ def draw_waits_case(seed: int) -> Case:
     rng = Random(f"waits/{seed}")
     others = "mixed", "mixed", "groups", "turmoil", "standing", "moves", "histories", "drains"
     return with_waits(rng, DRAWS[rng.choice((*others, "removal", "closing", "lanes"))](seed))
+
+
+def draw_windows_case(seed: int) -> Case:
+    rng = Random(f"windows/{seed}")
+    others = "mixed", "turmoil", "standing", "removal", "moves", "hosts", "archives", "drains"
+    return with_windows(rng, DRAWS[rng.choice((*others, "histories", "returns"))](seed))
 
 
 def _perhaps_naming_clocks(draw: Callable[[int], Case], seed: int) -> Case:
@@ -282,7 +289,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         | {"returns": draw_returns_case, "absences": draw_absences_case}
         | {"revivals": draw_revivals_case, "rounds": draw_rounds_case}
         | {"seals": draw_seals_case, "tickets": draw_tickets_case, "lanes": draw_lanes_case}
-        | {"waits": draw_waits_case}
+        | {"waits": draw_waits_case, "windows": draw_windows_case}
     ).items()
 }
 

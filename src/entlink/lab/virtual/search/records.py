@@ -40,7 +40,7 @@ def first_skew_ns(case: Case) -> int:
     return 365 * 24 * HOUR_NS if case.seed % 8 == 1 else 0
 
 
-def _has_jumps(case: Case) -> bool:
+def clocks_jump(case: Case) -> bool:
     """Wrong clocks can put the wrong hours in doubt, and sound ones too, but hide no loss."""
     return case.seed % 4 == 1 or any(strike.fault.action == "skew" for strike in case.strikes)
 
@@ -87,7 +87,7 @@ class RecordChecks:
         old = [link for link in self._cluster.links if both_disks_lost(self._case.strikes, link)]
         failures = (
             *wrong_bills(
-                self._cluster.history, found, old, has_true_times=not _has_jumps(self._case)
+                self._cluster.history, found, old, has_true_times=not clocks_jump(self._case)
             ),
             *self._check_states(found, lossy, store),
             *self._check_rows(found, lossy, used_again),
@@ -138,7 +138,7 @@ class RecordChecks:
 
     def _check_states(self, found: Bill, lossy: list[str], store: int) -> Iterator[tuple[str, str]]:
         is_set_back = store > 0 and self._is_set_back(store_fault(self._case))
-        for link in () if _has_jumps(self._case) else self._cluster.links:
+        for link in () if clocks_jump(self._case) else self._cluster.links:
             state = found.links[link].state if link in found.links else "unavailable"
             sound = _sound_states(self._cluster, link, is_set_back=is_set_back)
             if link in self._in_doubt.values() and self._gaps_end_in_time(found.links.get(link)):
@@ -154,7 +154,7 @@ class RecordChecks:
     def _check_rows(
         self, found: Bill, lossy: list[str], used_again: Collection[str]
     ) -> Iterator[tuple[str, str]]:
-        has_jumps = _has_jumps(self._case)
+        has_jumps = clocks_jump(self._case)
         billed = Counter(row.order for row in found.orders if row.billed)
         for name in (name for name, count in billed.items() if count > 1 + (name in used_again)):
             yield "billed_twice", f"{name} has {billed[name]} rows"

@@ -76,6 +76,8 @@ def _simplifications(case: Case) -> Iterator[Case]:
             yield replace(case, waits=case.waits[:i] + case.waits[i + size :])
     for i in range(len(case.groups)):
         yield replace(case, groups=case.groups[:i] + case.groups[i + 1 :])
+    for i in range(len(case.windows)):
+        yield replace(case, windows=case.windows[:i] + case.windows[i + 1 :])
     for i in range(len(strikes)):
         yield replace(case, strikes=strikes[:i] + strikes[i + 1 :])
     for i, request in enumerate(requests):

@@ -26,6 +26,7 @@ from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
 from entlink.lab.virtual.search.repeats import SecondClients
 from entlink.lab.virtual.search.tickets import TicketChecks
+from entlink.lab.virtual.search.window_checks import WindowChecks
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -57,7 +58,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             watchdog.loop = cluster.loop
             repeats, stores = SecondClients(cluster), RecordChecks(case, cluster)
             stores.strike()
-            tickets = TicketChecks(case, cluster)
+            tickets, windows = TicketChecks(case, cluster), WindowChecks(case, cluster)
             _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
@@ -65,6 +66,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.serves_again(cluster)
             failures += checks.drains(cluster, case)
             tickets.look_up_at_last()
+            failures += windows.failures()
             cluster.finish(checks.SETTLE_S)
             ended = len(cluster.history)
             failures += stores.failures(repeats.placed)
@@ -186,6 +188,8 @@ def _tally(cluster: Cluster, report: AuditReport) -> Counter[str]:
     tally.update(f"groups: {type(group.result).__name__}" for group in groups if group.result)
     waits = (each for each in cluster.history if isinstance(each, records.Waited))
     tally.update(f"waits {w.ending}{' after refusals' * (len(w.tries) > 1)}" for w in waits)
+    asked = (each for each in cluster.history if isinstance(each, records.WindowAsked))
+    tally.update(f"windows: {each.verb} {each.state} {each.reason or ''}".strip() for each in asked)
     tally["pairs delivered"] = report.pairs_delivered
     tally["pairs one-sided"] = report.pairs_one_sided
     tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))

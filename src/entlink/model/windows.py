@@ -1,0 +1,43 @@
+"""A window sets a part of one link aside for one application, between two times."""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from entlink.model.orders import Reason
+
+MAX_AHEAD_MS = 90 * 24 * 3600 * 1000
+MAX_WINDOWS = 4096
+"""On one link, with ended ones whose time is not over. A flow gets half of what others leave."""
+
+
+class Window(Struct, frozen=True, omit_defaults=True):
+    """Its times are milliseconds since 1970, on the wall clock of the link's lead."""
+
+    name: str
+    """`node/application/id`. It names one window on each link."""
+    pairs_per_s: float
+    qubits: int
+    start_ms: int
+    end_ms: int
+    ended: Reason | None = None
+    """Why it no longer holds. A window whose time is merely over has none."""
+    ended_ms: int = 0
+    opened: int = 0
+    """It tells the window from earlier ones of its name."""
+    app_id: int = 0
+    removals: int = 0
+    """How often the link had been removed when the window was reserved."""
+
+    @property
+    def terms(self) -> tuple[float, int, int, int]:
+        return self.pairs_per_s, self.qubits, self.start_ms, self.end_ms
+
+    @property
+    def progress(self) -> tuple[int, bool, int, str]:
+        """Of two copies, the one for which this is greater is right. So the first ending stands."""
+        return self.opened, bool(self.ended), -self.ended_ms, self.ended or ""
+
+
+def news_among(windows: Iterable[Window], known: Mapping[str, Window]) -> tuple[Window, ...]:
+    return tuple(w for w in windows if w.name not in known or w.progress > known[w.name].progress)

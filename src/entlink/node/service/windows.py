@@ -1,0 +1,178 @@
+"""One link's windows at one end: its clients' requests, and the copy that both disks keep.
+
+A window is reserved once and ended at most once, so two copies merge without a history. Each end
+sends all of its own at the start of a session, and clients hear only what both disks have.
+"""
+
+import itertools
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from entlink.link.end import End
+from entlink.link.history.replica import SERVING
+from entlink.link.lead.windows import LeadWindows
+from entlink.link.role import Handler
+from entlink.model.names import app_of, flow_of, origin_of
+from entlink.model.orders import Reason
+from entlink.model.refusals import refusal
+from entlink.model.time import MS, SECOND
+from entlink.model.windows import Window, news_among
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.wire.channel import Pace
+from entlink.wire.client_messages import CancelWindow, Error, GetWindows, Reserve, Windows
+from entlink.wire.peer_messages import KnownWindows, WantWindow, WindowRefused
+from entlink.wire.recording import WindowNote
+from entlink.wire.records import WindowsChanged
+
+_PATIENCE_NS = 2 * SECOND
+_APART_NS = 10 * MS
+"""The lead serves orders between two new windows, each of which can take it a few milliseconds."""
+_MAX_ASKED = 64
+"""An application can have so many requests waiting on one link."""
+WindowRequest = Reserve | GetWindows | CancelWindow
+
+
+class WindowService:
+    def __init__(self, end: End, lead: LeadWindows | None, clients: Clients) -> None:
+        self._end, self._lead, self._clients = end, lead, clients
+        self._numbers = itertools.count()
+        self._asked: dict[int, tuple[ClientConnection, WindowRequest]] = {}
+        self._with_lead: set[int] = set()
+        """A request goes there only once, so no window can follow its refusal."""
+        self._next_at = 0
+        self._recorded: dict[str, Window] = {}
+
+    def handlers(self) -> dict[type, Handler]:
+        return {
+            KnownWindows: self._on_known,
+            WindowsChanged: self._on_changed,
+            WantWindow: self._on_wanted,
+            WindowRefused: self._on_refused,
+        }
+
+    def ask(self, connection: ClientConnection, request: WindowRequest, now: int) -> None:
+        if type(request) is Reserve and request.end_ms <= request.start_ms:
+            connection.send(Error("invalid", "`end_ms` must be after `start_ms`", request.ref))
+            return
+        if sum(each.app == connection.app for each, _ in self._asked.values()) >= _MAX_ASKED:
+            connection.send(Error("busy", "too many requests await this link", request.ref))
+            return
+        self._asked[number := next(self._numbers)] = connection, request
+        self._end.alarms[self._give_up, number] = now + _PATIENCE_NS
+        self._advance(number, now)
+
+    def review(self, now: int) -> None:
+        """Call in each new epoch, and when the configuration has changed."""
+        end = self._end
+        if end.replica.state is SERVING and end.book.windows:
+            ending, now_ms = {}, end.time_ms(now)
+            for window in (w for w in end.book.windows.values() if w.end_ms > now_ms):
+                is_own = origin_of(window.name) == end.host.node
+                if window.removals < end.config.removals:
+                    ending[window] = Reason.NO_SUCH_LINK
+                elif is_own and end.book.owners.has_lost(
+                    app_of(flow_of(window.name)), window.app_id
+                ):
+                    ending[window] = Reason.CANCELLED
+            if self._lead and not end.is_removed:
+                ending = self._lead.beyond_the_hardware(now) | ending
+            self._finish(ending, now)
+        self.settled(now)
+
+    def settled(self, now: int) -> None:
+        """Both disks may now have all changes."""
+        windows = self._end.book.windows
+        news = tuple(w for name, w in windows.items() if self._recorded.get(name) is not w)
+        if news and self._is_settled:
+            self._end.host.log.spool(WindowNote(self._end.link, news))
+            self._recorded = dict(windows)
+        for number in list(self._asked):
+            self._advance(number, now)
+
+    @property
+    def _is_settled(self) -> bool:
+        replica = self._end.replica
+        return replica.state is SERVING and not replica.has_unsafe(WindowsChanged)
+
+    def _advance(self, number: int, now: int) -> None:
+        connection, request = self._asked[number]
+        if self._end.replica.state is not SERVING or connection.closed:
+            return
+        if not isinstance(request, Reserve):
+            found = self._visible(connection, request.window)
+            if type(request) is CancelWindow:
+                self._finish(dict.fromkeys(found, Reason.CANCELLED), now)
+            if self._is_settled:
+                self._answer(number, Windows(request.ref, sorted(found, key=lambda w: w.start_ms)))
+            return
+        app, end = self._clients.config.applications[connection.app], self._end
+        terms = request.pairs_per_s, request.qubits, request.start_ms, request.end_ms
+        new = Window(f"{connection.flow}/{request.id}", *terms, app_id=app.id)
+        if found := self._visible(connection, new.name):
+            if found[0].terms != terms:
+                self._answer(number, Windows(request.ref, [], refusal(Reason.ID_IN_USE)))
+            elif self._is_settled:
+                self._answer(number, Windows(request.ref, found))
+        elif number not in self._with_lead:
+            if now < self._next_at:
+                end.alarms[self._advance, number] = self._next_at
+                return
+            self._with_lead.add(number)
+            self._next_at = now + _APART_NS
+            wish = WantWindow(number, replace(new, removals=end.config.removals), app.limits)
+            if end.is_removed:
+                self._on_refused(WindowRefused(number, refusal(Reason.NO_SUCH_LINK)), now)
+            elif not self._lead:
+                end.peer.send(wish, Pace.TWICE)
+            elif refused := self._lead.reserve(wish, now):
+                self._on_refused(refused, now)
+
+    def _visible(self, connection: ClientConnection, name: str) -> list[Window]:
+        """The window of this name, or without one all, as far as the client may see them."""
+        windows, app = self._end.book.windows, self._clients.config.applications[connection.app]
+        found = filter(None, [windows.get(name)]) if name else windows.values()
+        if app.operator:
+            return list(found)
+        return [w for w in found if flow_of(w.name) == connection.flow and app.owns(w.app_id)]
+
+    def _finish(self, reasons: Mapping[Window, Reason], now: int) -> None:
+        end, now_ms = self._end, self._end.time_ms(now)
+        ended = [
+            replace(w, ended=why, ended_ms=now_ms) for w, why in reasons.items() if not w.ended
+        ]
+        if ended:
+            end.replica.publish(WindowsChanged(tuple(ended)), Pace.TWICE)
+            if self._lead:
+                self._lead.follow(ended, now)
+
+    def _answer(self, number: int, answer: Windows | Error) -> None:
+        self._end.alarms.pop((self._give_up, number), None)
+        self._end.alarms.pop((self._advance, number), None)
+        self._with_lead.discard(number)
+        self._asked.pop(number)[0].send(answer)
+
+    def _give_up(self, number: int, _: int) -> None:
+        why = f"node {self._end.config.peer} has yet to confirm this: ask again"
+        self._answer(number, Error("busy", why, self._asked[number][1].ref))
+
+    # From the other end
+
+    def _on_known(self, known: KnownWindows, _: int) -> None:
+        if news := news_among(known.windows, self._end.book.windows):
+            self._end.replica.save(WindowsChanged(news))
+
+    def _on_changed(self, changed: WindowsChanged, now: int) -> None:
+        self._end.replica.receive(changed)
+        if self._lead:
+            self._lead.follow(changed.windows, now)
+
+    def _on_wanted(self, wish: WantWindow, now: int) -> None:
+        if self._lead and (refused := self._lead.reserve(wish, now)):
+            self._end.peer.send(refused, Pace.TWICE)
+
+    def _on_refused(self, refused: WindowRefused, _: int) -> None:
+        if asked := self._asked.get(refused.number):
+            answer = Windows(asked[1].ref, [], refused.quote, refused.free_start_ms)
+            self._answer(refused.number, answer)

@@ -1,0 +1,88 @@
+"""The windows on a link's calendar, and the time that other orders leave for theirs.
+
+A window's orders are not known in advance, so it gets no turns. Instead every other order's chance
+assumes that they will go first, and take the window's part of its time. Short orders are excused
+while they would be over in time anyway, so a window that is not used costs them next to nothing.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+from entlink.model.allowance import Meter
+from entlink.model.time import NEVER, SECOND
+
+if TYPE_CHECKING:
+    from entlink.policy.shares import Flow
+
+_AHEAD_NS = SECOND
+"""Short orders allow for a window so long before its start, and for deadlines of this length."""
+_REMEMBERED_NS = 900 * SECOND
+
+
+class Claim(NamedTuple):
+    flow: str
+    amount: float
+    """A part of the link's time, or a number of its qubits."""
+    ends: int
+    starts: int = -NEVER
+
+
+@dataclass(slots=True, eq=False)
+class Slice:
+    """What one window has of the link. Its times are on the wall clock."""
+
+    flow: str
+    starts: int
+    ends: int
+    part: float
+    qubits: float
+    meter: Meter = field(default_factory=Meter)
+    account: "Flow | None" = None
+    """Its orders count as a flow of their own, which is always within its share."""
+    tightest_ns: int = _AHEAD_NS
+    tight_until: int = 0
+    """It has had an order with a deadline of `tightest_ns`, and expects more until then."""
+
+
+class Slices:
+    def __init__(self) -> None:
+        self.all: list[Slice] = []
+        self.wall_ns: Callable[[], int] = int
+        self._near: list[Slice] = []
+        self._near_from = self._near_until = 0
+        self._lag = 0, 0
+
+    def set(self, slices: list[Slice]) -> None:
+        self.all, self._near_until = slices, -NEVER
+
+    def lag_ns(self, now: int) -> int:
+        """How far the wall clock is behind the link's. One judgement uses one value."""
+        if self._lag[0] != now:
+            self._lag = now, now - self.wall_ns()
+        return self._lag[1]
+
+    def claims(
+        self, of: Literal["part", "qubits"], now: int, but: Slice | None = None
+    ) -> list[Claim]:
+        lag_ns = self.lag_ns(now) if self.all else 0
+        coming = (s for s in self.all if s.ends + lag_ns > now and s is not but)
+        return [Claim(s.flow, getattr(s, of), s.ends + lag_ns, s.starts + lag_ns) for s in coming]
+
+    def near(self) -> list[Slice]:
+        """Those that are open or about to be. Only a start, an end or a jump costs a search."""
+        if not self._near_from <= (wall := self.wall_ns()) < self._near_until:
+            self._near = [s for s in self.all if s.starts - _AHEAD_NS <= wall < s.ends]
+            times = [at for s in self.all for at in (s.starts - _AHEAD_NS, s.ends) if at > wall]
+            self._near_from, self._near_until = wall, min(times, default=NEVER)
+        return self._near
+
+    def tightest_ns(self) -> int:
+        """The shortest deadline that the open windows' next orders may have."""
+        wall = self.wall_ns()
+        return min([s.tightest_ns if wall < s.tight_until else _AHEAD_NS for s in self.near()])
+
+    def note(self, window: Slice, deadline_ns: int) -> None:
+        if deadline_ns <= window.tightest_ns or self.wall_ns() >= window.tight_until:
+            window.tightest_ns = min(deadline_ns, _AHEAD_NS)
+            window.tight_until = self.wall_ns() + _REMEMBERED_NS

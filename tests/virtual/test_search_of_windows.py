@@ -1,0 +1,71 @@
+"""The draw of windows passes, and it or the audit finds each defect that is planted here."""
+
+import pytest
+
+from entlink.lab.audit.report import Kind
+from entlink.lab.virtual.search.sweep import sweep
+from entlink.link.lead.windows import LeadWindows
+from entlink.node.service.windows import WindowService
+from entlink.policy.calendar import Calendar
+from tests.support.virtual import SENSING, key
+from tests.support.windows import HOUR_S, Desk, network, poisson
+from tests.virtual.test_limits import limit
+from tests.virtual.test_window_service import beside_a_week_of_keys, play
+
+SEEDS = 24
+
+
+@pytest.mark.parametrize("split", [False, True])
+def test_no_seed_breaks_a_promise(split):
+    results = list(sweep(range(SEEDS), 1, "windows", split))
+    assert [result for result in results if result.failures] == []
+    for kind in "reserve reserved", "look_up reserved", "cancel ended cancelled":
+        assert sum(result.tally.get(f"windows: {kind}", 0) for result in results) >= SEEDS
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "defect", "kind"),
+    [
+        (WindowService, "_on_known", lambda *_: None, "window_lost"),
+        (WindowService, "_finish", lambda *_: None, "window_revived"),
+        (Calendar, "judge_window", lambda *_: (None, None), "overbooked"),
+    ],
+)
+def test_the_search_finds(monkeypatch, owner, name, defect, kind):
+    monkeypatch.setattr(owner, name, defect)
+    assert any(f.kind == kind for each in sweep(range(99), 1, "windows") for f in each.failures)
+
+
+def kinds(cluster):
+    cluster.finish()
+    return {violation.kind for violation in cluster.audit().violations}
+
+
+def test_the_audit_finds_a_window_that_others_orders_ignore(monkeypatch):
+    monkeypatch.setattr(Calendar, "spared", lambda *_: 0.0)
+    monkeypatch.setattr(Calendar, "fits", lambda *_: False)
+    cluster = beside_a_week_of_keys()
+    play(cluster, "reckless sets", 25, apart_s=0.2)
+    assert Kind.WINDOW_DENIED in kinds(cluster)
+
+
+def test_the_audit_finds_a_window_that_is_open_at_the_wrong_time(monkeypatch):
+    monkeypatch.setattr(LeadWindows, "use", lambda *_: None)
+    cluster = network()
+    Desk(cluster).reserve(from_s=HOUR_S, until_s=2 * HOUR_S)
+    cluster.app("a").order("b", SENSING, window="w")
+    cluster.run(1)
+    assert kinds(cluster) == {Kind.OUTSIDE_WINDOW}
+
+
+@pytest.mark.parametrize("is_enforced", [True, False])
+@pytest.mark.parametrize("terms", [SENSING, key(1000, 20_000), key(10, 40_000)])
+def test_the_audit_finds_a_limit_that_is_not_enforced(monkeypatch, terms, is_enforced):
+    if not is_enforced:
+        monkeypatch.setattr(Calendar, "beyond_limits", lambda *_: None)
+    cluster = network()
+    limit(cluster, "b", max_share=0.1, max_duration_ms=30_000)
+    cluster.run(1.1)
+    poisson(cluster, "b", "app", terms, 8, 3)
+    cluster.run(4)
+    assert kinds(cluster) == (set() if is_enforced else {Kind.OVER_LIMIT})

@@ -1,0 +1,95 @@
+"""What a window's orders get beside other applications', and what an unused one costs those."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.model.orders import Terms
+from tests.support.virtual import SENSING, audited, key
+from tests.support.windows import DAY_S, Desk, fulfilled, network, poisson
+
+WEEK_S = 7 * DAY_S
+FLOODS = {
+    "sets": (SENSING, 40),
+    "patient sets": (replace(SENSING, deadline_ms=900), 40),
+    "reckless sets": (replace(SENSING, pairs=12, confidence=0.1), 40),
+    "keys": (key(100, 3000), 10),
+    "holds": (replace(SENSING, deadline_ms=600, hold_ms=500), 20),
+}
+
+
+def beside_a_week_of_keys(node="a", **options):
+    cluster = network(**options)
+    assert Desk(cluster, node).reserve().windows
+    keys = cluster.app("b", "key").order("a", key(50 * WEEK_S, 1000 * WEEK_S))
+    cluster.run(0.2)
+    assert keys.chance
+    return cluster
+
+
+def play(cluster, flood, for_s, node="a", terms=SENSING, apart_s=0.125):
+    """The window's orders come at random, but never faster than its rate."""
+    poisson(cluster, "b", "flood", *FLOODS[flood], for_s + 2)
+    cluster.run(2)
+    orders = poisson(cluster, node, "app", terms, 10, for_s, apart_s=apart_s, window="w")
+    cluster.run(for_s + 1)
+    return orders
+
+
+@pytest.mark.parametrize("flood", FLOODS)
+def test_the_orders_that_fit_are_served_beside_a_flood_and_a_week_of_keys(flood):
+    cluster = beside_a_week_of_keys()
+    orders = play(cluster, flood, 45)
+    assert len(orders) - fulfilled(orders) <= 0.01 * len(orders) + 1
+    audited(cluster)
+
+
+@pytest.mark.parametrize("action", ["kill", "wipe", "move"])
+def test_so_they_are_after_a_fault_of_the_lead(action):
+    cluster = beside_a_week_of_keys("b")
+    cluster.inject(action, "a", for_s=0.2)
+    cluster.run(1)
+    orders = play(cluster, "sets", 25, "b")
+    assert len(orders) - fulfilled(orders) <= 0.01 * len(orders) + 1
+
+
+LONG = {
+    "measured": key(700, 10_000),
+    "stored": Terms("keep", 600, 0.8, 10_000, hold_ms=1),
+    "standing": Terms.standing(8, 0.9, 200, 50),
+    "held": Terms("keep", 8, 0.5, 1000, hold_ms=40_000),
+}
+
+
+@pytest.mark.parametrize("kind", LONG)
+def test_a_long_order_gets_in_on_a_link_that_others_have_booked_up(kind):
+    cluster = beside_a_week_of_keys()
+    for pairs in 8, 4, 2, 1:
+        cluster.app("a", "key").order("b", key(pairs * WEEK_S, 1000 * WEEK_S))
+    cluster.app("a", "key").order("b", Terms("keep", 3, 0.5, 1000, hold_ms=60_000))
+    poisson(cluster, "b", "flood", *FLOODS["sets"], 16)
+    cluster.run(3)
+    order = cluster.app("a").order("b", LONG[kind], window="w")
+    cluster.run(13)
+    assert str(order.outcome) == "fulfilled", order.declined
+
+
+def test_a_window_that_is_flooded_gives_no_more_than_its_part_and_a_share():
+    cluster = beside_a_week_of_keys()
+    modest = poisson(cluster, "b", "flood", replace(SENSING, pairs=2, deadline_ms=400), 4, 15)
+    own = poisson(cluster, "a", "app", SENSING, 40, 15, window="w")
+    cluster.run(16)
+    assert fulfilled(modest) > 0.9 * len(modest) and fulfilled(own) * 8 > 0.8 * 80 * 15
+    audited(cluster)
+
+
+@pytest.mark.parametrize(("terms", "per_s"), [(SENSING, 10), (SENSING, 40), (key(20, 500), 20)])
+def test_an_unused_window_costs_short_orders_next_to_nothing(terms, per_s):
+    def served(has_window):
+        cluster = network()
+        assert not has_window or Desk(cluster).reserve().windows
+        cluster.run(1 - cluster.now_s)
+        orders = poisson(cluster, "b", "flood", terms, per_s, 60)
+        cluster.run(61)
+        return fulfilled(orders)
+
+    assert served(has_window=True) > 0.97 * served(has_window=False)

@@ -1,0 +1,291 @@
+"""A window is reserved, kept and ended, whatever befalls the link."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.virtual.timing import Timing
+from entlink.link.lead import windows as lead_windows
+from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.time import SECOND
+from entlink.model.windows import MAX_WINDOWS, Window
+from entlink.wire import client_messages as wire
+from entlink.wire import queries
+from entlink.wire.records import WindowsChanged
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
+from tests.support.windows import DAY_S, HOUR_S, Desk, network, other
+from tests.virtual.test_limits import limit
+
+TOMORROW = {"from_s": DAY_S, "until_s": DAY_S + HOUR_S}
+WEEK_S = 7 * DAY_S
+
+
+@pytest.fixture(params=[("a", 1), ("b", 1), ("b", 3)], ids=["lead", "follower", "hub"])
+def place(request):
+    node, workers = request.param
+    return network(timing=Timing(workers=workers), stores=1), node
+
+
+def answer(cluster, node, window="w", terms=ONE_PAIR, app="app"):
+    order = cluster.app(node, app).order(other(node), terms, window=window)
+    run_to_end(cluster, order)
+    return order.declined or str(order.outcome)
+
+
+def listed(cluster, node):
+    return cluster.operator(node).ask(wire.GetWindows, peer=other(node)).windows
+
+
+def test_a_window_opens_is_used_and_is_over(place):
+    cluster, node = place
+    desk = Desk(cluster, node)
+    (window,) = desk.reserve(from_s=2, until_s=4).windows
+    assert (window.name, window.ended) == (f"{node}/app/w", None)
+    early = answer(cluster, node)
+    assert early.reason is Reason.WINDOW_CLOSED and 1900 < early.retry_after_ms <= 2001
+    cluster.run(early.retry_after_ms / 1000)
+    assert answer(cluster, node) == "fulfilled"
+    assert answer(cluster, node, app="key").reason is Reason.WINDOW_CLOSED
+    cluster.run(2)
+    late = answer(cluster, node)
+    assert (late.reason, late.retry_after_ms) == (Reason.WINDOW_CLOSED, None)
+    assert desk.look_up(window.name) == listed(cluster, "a") == listed(cluster, "b") == [window]
+    audited(cluster)
+
+
+def test_only_its_application_and_operators_see_or_cancel_it(place):
+    cluster, node = place
+    desk = Desk(cluster, node)
+    (window,) = desk.reserve().windows
+    for stranger in cluster.app(node, "key"), cluster.app(other(node)):
+        peer = other(stranger.credential.node)
+        assert stranger.ask(wire.GetWindows, peer=peer).windows == []
+        assert stranger.ask(wire.CancelWindow, peer=peer, window=window.name).windows == []
+    assert desk.reserve().windows == [window]
+    assert desk.reserve(qubits=7).refusal.reason is Reason.ID_IN_USE
+    (ended,) = Desk(cluster, other(node), "operator").cancel(window.name)
+    assert ended.ended is Reason.CANCELLED
+    assert desk.reserve().windows == desk.cancel(window.name) == [ended]
+    assert answer(cluster, node).reason is Reason.WINDOW_CLOSED
+    cluster.run(3)
+    assert cluster.recorders[0].ask(queries.ListWindows()).rows == [("a:b", ended)]
+    of_key = queries.ListWindows(queries.Selection(apps=("key",)))
+    assert cluster.recorders[0].ask(of_key).rows == []
+    audited(cluster)
+
+
+@pytest.mark.parametrize(("wanted_h", "free_h"), [(24.2, 25), (23.7, 23), (25.4, 25), (25.6, 27)])
+def test_a_refusal_offers_the_nearest_free_time(place, wanted_h, free_h):
+    cluster, node = place
+    first, second = Desk(cluster, node), Desk(cluster, other(node), "key")
+    for hour in 24, 26:
+        assert first.reserve(f"w{hour}", 100, 8, hour * HOUR_S, (hour + 1) * HOUR_S).windows
+    wanted_h += (wanted_h > 25.5) / 2
+    refused = second.reserve("w", 100, 8, wanted_h * HOUR_S, (wanted_h + 1) * HOUR_S)
+    assert (refused.refusal.reason, refused.refusal.cause) == (Reason.OVER_SHARE, Cause.RESERVE)
+    assert refused.free_start_ms == second.secretary.wall_ms(free_h * HOUR_S)
+    assert second.reserve("w", 100, 8, free_h * HOUR_S, (free_h + 1) * HOUR_S).windows
+    audited(cluster)
+
+
+def test_windows_and_long_orders_share_one_calendar():
+    cluster = network()
+    desk, keys = Desk(cluster), cluster.app("b", "key")
+    assert desk.reserve(**TOMORROW).windows
+    orders = [keys.order("a", key(100 * s, 1000 * s)) for s in (WEEK_S, DAY_S - 10)]
+    cluster.run(0.5)
+    assert orders[0].declined.cause is Cause.RESERVE and orders[1].chance
+    refused = desk.reserve("sooner", 80, 8, HOUR_S, 2 * HOUR_S)
+    assert refused.free_start_ms == desk.secretary.wall_ms(DAY_S + HOUR_S)
+    assert desk.reserve("small", 30, 3, HOUR_S, 2 * HOUR_S).windows
+
+
+def test_long_holds_leave_a_window_its_qubits():
+    cluster, held = network(), Terms("keep", 12, 0.5, 1000, hold_ms=20_000)
+    desk = Desk(cluster)
+    assert desk.reserve(from_s=10).windows
+    assert answer(cluster, "b", "", held, "key").cause is Cause.RESERVE
+    assert answer(cluster, "b", "", replace(held, hold_ms=5000), "key") == "fulfilled"
+    assert desk.reserve("now", 10, 8, 0, 8).refusal.cause is Cause.RESERVE
+
+
+@pytest.mark.parametrize(
+    ("terms", "reason"),
+    [
+        ({"qubits": 21}, Reason.TOO_FEW_QUBITS),
+        ({"pairs_per_s": 201}, Reason.HOPELESS),
+        ({"pairs_per_s": 140}, Reason.OVER_SHARE),
+        ({"qubits": 16}, Reason.OVER_SHARE),
+        ({"from_s": -9, "until_s": -1}, Reason.WINDOW_CLOSED),
+        ({"until_s": 91 * DAY_S}, Reason.WINDOW_CLOSED),
+    ],
+)
+def test_what_can_never_be_reserved_is_offered_no_time(terms, reason):
+    refused = Desk(network()).reserve(**terms)
+    assert (refused.refusal.reason, refused.free_start_ms, refused.windows) == (reason, None, [])
+
+
+def test_bad_requests_get_clear_answers():
+    raw = RawClient(network(), "a", "app")
+    good = {"ref": 1, "id": "w", "peer": "b", "pairs_per_s": 1, "qubits": 1}
+    good |= {"start_ms": 5, "end_ms": 6}
+    assert "after" in raw.answer_to(raw.line("reserve", **good | {"end_ms": 5}))["message"]
+    elsewhere = raw.answer_to(raw.line("reserve", **good | {"peer": "c"}))
+    assert elsewhere["refusal"]["reason"] == "no_such_link"
+    assert (
+        "pairs_per_s" in raw.answer_to(raw.line("reserve", **good | {"pairs_per_s": 0}))["message"]
+    )
+
+
+def test_limits_hold_for_windows_and_evict_none(place):
+    cluster, node = place
+    desk = Desk(cluster, node)
+    limit(cluster, node, max_share=0.5, max_duration_ms=HOUR_S * 1000)
+    assert desk.reserve("long", until_s=2 * HOUR_S).refusal.limit == "max_duration"
+    assert desk.reserve("large", 110).refusal.limit == "max_share"
+    assert desk.reserve().windows
+    second = desk.reserve("second", 40, 4, 100, 200)
+    assert second.refusal.limit == "max_share"
+    assert second.free_start_ms == desk.secretary.wall_ms(HOUR_S)
+    limit(cluster, node, max_share=0.001)
+    assert [answer(cluster, node) for _ in range(20)] == ["fulfilled"] * 20
+    audited(cluster)
+
+
+@pytest.mark.parametrize("victim", "ab")
+@pytest.mark.parametrize("action", ["kill", "power_cut", "wipe", "rollback", "move"])
+def test_windows_and_their_endings_outlive_a_fault(place, victim, action):
+    cluster, node = place
+    desk = Desk(cluster, node)
+    (gone,) = desk.reserve("gone", **TOMORROW).windows
+    if action == "rollback":  # to a disk that has one window, and not its ending
+        cluster.inject(action, victim, for_s=0.2, value=0.5)
+        cluster.run(0.1)
+    windows = desk.reserve().windows + desk.cancel(gone.name)
+    if action != "rollback":
+        cluster.inject(action, victim, for_s=0.2)
+    cluster.run(3)
+    assert listed(cluster, "a") == listed(cluster, "b") == windows
+    cluster.inject("wipe", other(victim), for_s=0.2)
+    cluster.run(2)
+    assert listed(cluster, "a") == windows and answer(cluster, node) == "fulfilled"
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_nothing_is_said_that_one_disk_lacks(node):
+    cluster = network()
+    desk = Desk(cluster, node)
+    cluster.inject("disk_slow", other(node), for_s=2.5, value=2500)
+    assert desk.reserve().code == "busy"
+    cluster.run(5)
+    assert desk.reserve().windows
+    audited(cluster)
+
+
+@pytest.mark.parametrize("days", [-400, 400])
+def test_a_wrong_clock_shifts_a_window_and_never_deletes_it(days):
+    cluster = network(checkpoint_bytes=200)
+    desk = Desk(cluster, "b")
+    (window,) = desk.reserve().windows
+    cluster.nodes["b"].skews_ns.append(days * DAY_S * SECOND)
+    assert answer(cluster, "b") == "fulfilled"
+    cluster.nodes["a"].skews_ns.append(days * DAY_S * SECOND)
+    assert answer(cluster, "b").reason is Reason.WINDOW_CLOSED
+    assert Desk(cluster).reserve("meanwhile").windows
+    cluster.inject("kill", "a", for_s=0.2)
+    cluster.run(70)
+    cluster.nodes["a"].skews_ns.clear()
+    assert desk.look_up(window.name) == [window] and answer(cluster, "b") == "fulfilled"
+
+
+def test_admitted_orders_go_first_if_a_jump_makes_a_window_overlap_them():
+    cluster = network()
+    assert Desk(cluster).reserve("w", 120, 8, **TOMORROW).windows
+    order = cluster.app("b", "key").order("a", key(2600, 20_000))
+    cluster.run(1)
+    cluster.nodes["a"].skews_ns.append(DAY_S * SECOND)
+    while not order.is_over:
+        answer(cluster, "a", terms=key(20, 200))
+        cluster.run(0.01)
+    assert str(order.outcome) == "fulfilled"
+
+
+def test_a_new_calibration_ends_the_newest_of_the_windows_that_it_cannot_honour():
+    cluster = network()
+    desk = Desk(cluster)
+    for id, rate, qubits, day in ("old", 60, 4, 1), ("new", 60, 4, 1), ("wide", 1, 12, 2):
+        assert desk.reserve(id, rate, qubits, day * DAY_S, day * DAY_S + HOUR_S).windows
+    cluster.recalibrate(link(qubits=10, success_prob=1e-4))
+    cluster.run(2)
+    assert {each.name[6:]: each.ended for each in listed(cluster, "b")} == {
+        "old": None, "new": Reason.HOPELESS, "wide": Reason.TOO_FEW_QUBITS,
+    }  # fmt: skip
+
+
+@pytest.mark.parametrize("ends", ["a", "b", "ab"])
+def test_it_ends_with_its_link_and_does_not_return_with_it(place, ends):
+    cluster, node = place
+    desk = Desk(cluster, node)
+    (window,) = desk.reserve(**TOMORROW).windows
+    for end in ends:
+        cluster.reload(end, without=["a:b"])
+    cluster.run(3)
+    assert [each.ended for each in listed(cluster, ends[0])] == [Reason.NO_SUCH_LINK]
+    for end in ends:
+        cluster.reload(end)
+    cluster.run(3)
+    assert desk.look_up(window.name)[0].ended is Reason.NO_SUCH_LINK
+    assert desk.reserve("again", **TOMORROW).windows[0].ended is None
+    cluster.run(3)
+    assert [each.ended for each in listed(cluster, "a")].count(None) == 1
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_it_ends_with_its_application_and_a_namesake_inherits_nothing(node):
+    cluster = network()
+    desk = Desk(cluster, node)
+    (window,) = desk.reserve().windows
+    cluster.reload(node, without=["app"])
+    cluster.run(1)
+    assert [each.ended for each in listed(cluster, other(node))] == [Reason.CANCELLED]
+    cluster.reload(node)
+    raw = RawClient(cluster, node, "app")
+    assert raw.answer_to(raw.line("get_windows", ref=1, peer=other(node)))["windows"] == []
+    terms = dict(zip(("pairs_per_s", "qubits", "start_ms", "end_ms"), window.terms, strict=True))
+    (new,) = raw.answer_to(raw.line("reserve", ref=2, id="w", peer=other(node), **terms))["windows"]
+    assert "ended" not in new
+
+
+def test_places_are_bounded_and_those_of_past_windows_are_used_again(monkeypatch):
+    monkeypatch.setattr(lead_windows, "MAX_WINDOWS", 8)
+    cluster = network()
+    desk = Desk(cluster)
+    assert all(desk.reserve(f"w{n}", 1, 0, 0, 2 if n else HOUR_S).windows for n in range(4))
+    assert desk.reserve("more", 1, 0).refusal.cause is Cause.PLACES
+    assert Desk(cluster, app="key").reserve("w", 1, 0).windows
+    cluster.nodes["a"].skews_ns.append(DAY_S * SECOND)  # The link's clock does not agree.
+    assert Desk(cluster).reserve("more", 1, 0).refusal.cause is Cause.PLACES
+    cluster.nodes["a"].skews_ns.clear()
+    cluster.run(2)
+    assert desk.reserve("more", 1, 0).windows
+    assert {each.name for each in listed(cluster, "b")} == {"a/app/w0", "a/app/more", "a/key/w"}
+
+
+def test_a_full_table_with_the_longest_names_is_copied_saved_and_recorded():
+    cluster = network(stores=1, checkpoint_bytes=200)
+    start_ms, flow = Desk(cluster).secretary.wall_ms(DAY_S), f"b/{'x' * 64}"
+    times = [(start_ms + 1000 * n, start_ms + 1000 * n + 900) for n in range(MAX_WINDOWS)]
+    windows = [
+        Window(f"{flow}/{n:064}", 1, 1, *each, app_id=1 << 60) for n, each in enumerate(times)
+    ]
+    (served,) = cluster.nodes["b"].node.links
+    served.end.replica.save(WindowsChanged(tuple(windows)), urgent=True)
+    cluster.inject("wipe", "a", for_s=0.2)
+    cluster.run(3)
+    cluster.inject("wipe", "b", for_s=0.2)
+    cluster.run(3)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.2)
+    cluster.run(5)
+    assert listed(cluster, "b") == windows
+    assert len(cluster.recorders[0].ask(queries.ListWindows()).rows) == MAX_WINDOWS
