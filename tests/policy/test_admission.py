@@ -150,7 +150,7 @@ def test_long_orders_of_any_kinds_leave_a_newcomer_the_reserve(seed):
         for part in 0.72, 0.5, 0.3, 0.15, 0.08, 0.04, 0.02, 0.01, 0.005:
             policy.admit(job(terms_for(part), f"a/{flow}"), NOW)
     queued = sum(entry.work.time[0] / (entry.expires - NOW) for entry in policy.queue.entries)
-    booked = sum(claim.amount for claim in policy.calendar.times(NOW))
+    booked = sum(policy.calendar.booked(job(SENSING), NOW))
     assert booked + queued < 0.75 + 7.5 / 3600  # The reserve may be lent for 30 s.
     assert policy.admit(job(key(500, 20_000), "a/new"), NOW).reason is None
 

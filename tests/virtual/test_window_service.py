@@ -1,11 +1,15 @@
 """What a window's orders get beside other applications', and what an unused one costs those."""
 
+from cProfile import Profile
+
 import pytest
 from msgspec.structs import replace
 
 from entlink.model.orders import Terms
-from tests.support.virtual import SENSING, audited, key
-from tests.support.windows import DAY_S, Desk, fulfilled, network, poisson
+from entlink.model.windows import Window
+from entlink.wire.records import WindowsChanged
+from tests.support.virtual import SENSING, audited, key, run_to_end
+from tests.support.windows import DAY_S, HOUR_S, Desk, fulfilled, network, poisson
 
 WEEK_S = 7 * DAY_S
 FLOODS = {
@@ -93,3 +97,24 @@ def test_an_unused_window_costs_short_orders_next_to_nothing(terms, per_s):
         return fulfilled(orders)
 
     assert served(has_window=True) > 0.97 * served(has_window=False)
+
+
+@pytest.mark.parametrize("terms", [SENSING, key(50, 3000), replace(SENSING, hold_ms=500)])
+def test_a_thousand_windows_cost_an_order_few_more_calls(terms):
+    def calls(count):
+        cluster = network()
+        (served,) = cluster.nodes["a"].node.links
+        start_ms = Desk(cluster).secretary.wall_ms(HOUR_S)
+        starts = range(start_ms, start_ms + 2000 * count, 2000)
+        windows = tuple(Window(f"b/key/{ms}", 80, 8, ms, ms + 1000) for ms in starts)
+        served.end.replica.save(WindowsChanged(windows))
+        cluster.inject("kill", "b", for_s=0.1)
+        cluster.run(2)
+        with Profile() as profile:
+            for _ in range(10):
+                assert run_to_end(cluster, cluster.app("a").order("b", terms)) == ["fulfilled"]
+                cluster.run(0.7)
+        return sum(each.callcount for each in profile.getstats() if "policy" in str(each.code))
+
+    calls(0)  # which fills the caches of plans
+    assert calls(1000) < calls(0) + 10 * 30

@@ -27,6 +27,7 @@ FOR_SMALL_FLOWS = 0.125
 _SURE = 0.9
 _LONG_LOANS = 0.25
 """Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
+_NO_ROOM = Quote(0.0, Reason.OVER_SHARE, cause=Cause.RESERVE)
 _Check = tuple[list[Claim], Callable[[float, float], bool]]
 
 
@@ -128,23 +129,23 @@ class Calendar:
                 parts.append((entry.job, entry.work.time[0] / for_ns, entry.expires))
         return parts
 
-    def times(self, now: int, queued_over_ns: int = NEVER, own: Slice | None = None) -> list[Claim]:
-        """The claims on the link's time. A window stands for its orders, unless it is the `own`."""
+    def times(self, span: Claim, over_ns: int, now: int, own: Slice | None = None) -> list[Claim]:
+        """The claims on the span's time. A window stands for its orders, unless it is the `own`."""
         near = [each for each in self._slices.near() if each is not own]
-        return self._slices.claims("part", now, own) + [
+        return self._slices.claims("part", now, span.ends, own) + [
             Claim(job.flow, part, max(int(ends), now + 1))
-            for job, part, ends in self._promises(now, queued_over_ns)
+            for job, part, ends in self._promises(now, over_ns)
             if job.window not in near
         ]
 
     def unclaimed(self, window: Slice, now: int) -> float:
         """What the window's long orders have left of its part."""
-        promises = self._promises(now, BOOKING_NS)
-        return max(
-            window.part - sum([part for job, part, _ in promises if job.window is window]), 0
-        )
+        parts = [part for job, part, _ in self._promises(now, BOOKING_NS) if job.window is window]
+        return max(window.part - sum(parts), 0)
 
-    def holds(self, longer_ns: int, now: int, *new: Entry, own: Slice | None = None) -> list[Claim]:
+    def holds(
+        self, span: Claim, longer_ns: int, now: int, *new: Entry, own: Slice | None = None
+    ) -> list[Claim]:
         """The claims on its qubits: of slow holds, and of orders that will hold for longer.
 
         A group keeps the set of only one round, and rationed orders take turns. So each counts
@@ -162,18 +163,17 @@ class Calendar:
                 sets.append((plan.is_rationed or entry.job.group, claim))
         largest = {kin: claim for kin, claim in sorted(sets, key=lambda s: s[1][1:]) if kin}
         claims = [claim for kin, claim in sets if not kin] + [*largest.values()]
-        return claims + self._slices.claims("qubits", now, own)
+        return claims + self._slices.claims("qubits", now, span.ends, own)
 
     def booked(self, job: Job, now: int) -> tuple[float, float]:
         """The parts that the job's flow and the others have booked before its deadline."""
-        return peak(
-            self.times(now, NEVER, job.window), Claim(job.flow, 0, max(job.deadline, now + 1), now)
-        )
+        span = Claim(job.flow, 0, max(job.deadline, now + 1), now)
+        return peak(self.times(span, NEVER, now, job.window), span)
 
     def held(self, job: Job, longer_ns: int, after_ns: int, now: int) -> int:
         """The most qubits that such holds take, from so soon until the job's deadline."""
         span = Claim("", 0, max(job.deadline, now + after_ns + 1), now + after_ns)
-        return round(sum(peak(self.holds(longer_ns, now, own=job.window), span)))
+        return round(sum(peak(self.holds(span, longer_ns, now, own=job.window), span)))
 
     def has_time(self, job: Job, part: float, ends: int, now: int) -> bool:
         reserve, new = self._reserve, Claim(job.flow, part, ends, now)
@@ -181,7 +181,7 @@ class Calendar:
             return True
         cap = _cap(reserve, bool(job.terms.periods) or job.terms.hold_ns > BRIEF_HOLD_NS)
         own_ns = lent_ns = borrowed_ns = 0.0
-        for length_ns, own, others in steps(self.times(now, NEWCOMER_WAITS_NS), new):
+        for length_ns, own, others in steps(self.times(new, NEWCOMER_WAITS_NS, now), new):
             own += new.amount
             most = 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
             own_ns += max(own - cap, 0) * length_ns
@@ -200,7 +200,7 @@ class Calendar:
 
         def held(longer_ns: int, since: int) -> tuple[float, float]:
             span = Claim(entry.job.flow, 0, entry.expires + int(plan.kept_ns), since)
-            return peak(self.holds(longer_ns, now, entry), span)
+            return peak(self.holds(span, longer_ns, now, entry), span)
 
         if plan.kept_ns > LENT_NS:
             own, others = held(LENT_NS, now + LENT_NS)
@@ -225,7 +225,10 @@ class Calendar:
         share, qubits = limits.max_share, self._queue.held.qubits
         times, holds = (
             [each for each in claims if each.flow == new.flow and each.ends > new.starts]
-            for claims in (self.times(now, BOOKING_NS), self.holds(NEWCOMER_WAITS_NS, now))
+            for claims in (
+                self.times(new, BOOKING_NS, now),
+                self.holds(new, NEWCOMER_WAITS_NS, now),
+            )
         )
         for own, amount, most in (
             (times, new.amount, share),
@@ -253,11 +256,15 @@ class Calendar:
         A short job leaves less or none, as far as their orders could wait for it. They wait for
         only one job of a flow that `is_pressing`, in case their first has a tight deadline.
         """
-        limit = max(job.deadline - now, 1)
-        part = sum([self.unclaimed(s, now) for s in self._slices.near() if s is not job.window])
+        limit, near = (
+            max(job.deadline - now, 1),
+            [s for s in self._slices.near() if s is not job.window],
+        )
+        part = sum([self.unclaimed(each, now) for each in near])
         if limit > NEWCOMER_WAITS_NS:
-            later = [c for c in self._slices.claims("part", now) if c.starts > now + SECOND]
-            return min(max(part, sum(peak(later, Claim("", 0, job.deadline, now)))), 1)
+            claims = self._slices.claims("part", now, job.deadline, job.window)
+            most = sum(peak(claims, Claim("", 0, job.deadline, now)))
+            return min(part + max(most - sum([each.part for each in near]), 0), 1)
         waits_ns = self._slices.tightest_ns() if part and not is_pressing else 0
         if job.terms.confidence < _SURE and limit > (1 - part) * waits_ns:
             return min(part, 1)  # It may well run on until its deadline.
@@ -267,16 +274,15 @@ class Calendar:
         """Whether the window alone could serve the job, which would claim that `part` if long."""
         terms, free = job.terms, self.unclaimed(window, now)
         if plan.kept_ns > BRIEF_HOLD_NS:
-            own = [c for c in self.holds(BRIEF_HOLD_NS, now, own=window) if c.flow == job.flow]
-            if peak(own, Claim(job.flow, 0, now + 1, now))[0] + plan.most_held > window.qubits:
+            span = Claim(job.flow, 0, now + 1, now)
+            held, _ = peak(self.holds(span, BRIEF_HOLD_NS, now, own=window), span)
+            if held + plan.most_held > window.qubits:
                 return False
         if part:
             ends = now + terms.period_ns * terms.periods if terms.periods else job.deadline
             return part <= free and ends <= window.ends + self._slices.lag_ns(now)
-        return (
-            now + window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
-            <= job.deadline
-        )
+        needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
+        return now + needs_ns <= job.deadline
 
     def judge_window(
         self, new: Slice, limits: Limits | None, now: int
@@ -297,17 +303,14 @@ class Calendar:
 
         def lacks_qubits(own: float, others: float) -> bool:
             own += new.qubits - 1e-9
-            return own > math.ceil(share * qubits) or holds_too_many(
-                qubits, own + others, 0, reserve
-            )
+            is_too_many = holds_too_many(qubits, own + others, 0, reserve)
+            return is_too_many or own > math.ceil(share * qubits)
 
-        checks = (
-            (self.times(now, NEWCOMER_WAITS_NS), lacks_time),
-            (self.holds(NEWCOMER_WAITS_NS, now), lacks_qubits),
-        )
         for reach_ns in 0, length_ns, 32 * length_ns, NEVER:
             ends = min(claim.ends + reach_ns, now + MAX_AHEAD_MS * MS)
             within = Claim(new.flow, 0, ends, max(claim.starts - reach_ns, now))
+            times = self.times(within, NEWCOMER_WAITS_NS, now), lacks_time
+            checks = times, (self.holds(within, BRIEF_HOLD_NS, now), lacks_qubits)
             if (nearest := _nearest_start(claim, within, checks)) is not None:
                 break
         quote = self.beyond_limits(claim, new.qubits, length_ns, limits, now) if limits else None
@@ -315,7 +318,5 @@ class Calendar:
             return None, None
         if quote and quote.retry_after_ms is None:
             return quote, None
-        quote = (
-            over_limit("max_share") if quote else Quote(0.0, Reason.OVER_SHARE, cause=Cause.RESERVE)
-        )
-        return quote, None if nearest is None else nearest - lag_ns
+        free_at = None if nearest is None else nearest - lag_ns
+        return over_limit("max_share") if quote else _NO_ROOM, free_at

@@ -197,7 +197,7 @@ class Schedule(ABC):
         """How soon the first booking, standing order or window ends, or 0 if there is none."""
         ends = [float(booking.cadence.ends - now) for booking in self.standing.bookings.values()]
         ends += filter(None, [self.bookings.soonest_end_ns(now)])
-        ends += [claim.ends - now for claim in self.slices.claims("part", now)]
+        ends += self.slices.ends_in_ns()
         return min(ends, default=0.0)
 
     def count_gap(self, now: int) -> None:

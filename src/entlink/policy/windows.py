@@ -5,8 +5,10 @@ assumes that they will go first, and take the window's part of its time. Short o
 while they would be over in time anyway, so a window that is not used costs them next to nothing.
 """
 
+from bisect import bisect
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from entlink.model.allowance import Meter
@@ -18,6 +20,7 @@ if TYPE_CHECKING:
 _AHEAD_NS = SECOND
 """Short orders allow for a window so long before its start, and for deadlines of this length."""
 _REMEMBERED_NS = 900 * SECOND
+_STARTS = attrgetter("starts")
 
 
 class Claim(NamedTuple):
@@ -49,12 +52,13 @@ class Slices:
     def __init__(self) -> None:
         self.all: list[Slice] = []
         self.wall_ns: Callable[[], int] = int
+        self._coming: list[Slice] = []  # by their starts
         self._near: list[Slice] = []
-        self._near_from = self._near_until = 0
+        self._since = self._until = 0  # Between these times, those two lists hold.
         self._lag = 0, 0
 
     def set(self, slices: list[Slice]) -> None:
-        self.all, self._near_until = slices, -NEVER
+        self.all, self._coming, self._near, self._until = slices, [], [], -NEVER
 
     def lag_ns(self, now: int) -> int:
         """How far the wall clock is behind the link's. One judgement uses one value."""
@@ -63,19 +67,31 @@ class Slices:
         return self._lag[1]
 
     def claims(
-        self, of: Literal["part", "qubits"], now: int, but: Slice | None = None
+        self, of: Literal["part", "qubits"], now: int, until: int, but: Slice | None = None
     ) -> list[Claim]:
-        lag_ns = self.lag_ns(now) if self.all else 0
-        coming = (s for s in self.all if s.ends + lag_ns > now and s is not but)
-        return [Claim(s.flow, getattr(s, of), s.ends + lag_ns, s.starts + lag_ns) for s in coming]
+        """Those of the windows between these two times on the link's clock."""
+        self.near()
+        lag_ns = self.lag_ns(now) if self._coming else 0
+        some = self._coming[: bisect(self._coming, until - lag_ns, key=_STARTS)]
+        return [
+            Claim(each.flow, getattr(each, of), each.ends + lag_ns, each.starts + lag_ns)
+            for each in some
+            if each is not but
+        ]
 
     def near(self) -> list[Slice]:
         """Those that are open or about to be. Only a start, an end or a jump costs a search."""
-        if not self._near_from <= (wall := self.wall_ns()) < self._near_until:
-            self._near = [s for s in self.all if s.starts - _AHEAD_NS <= wall < s.ends]
-            times = [at for s in self.all for at in (s.starts - _AHEAD_NS, s.ends) if at > wall]
-            self._near_from, self._near_until = wall, min(times, default=NEVER)
+        if self.all and not self._since <= (wall := self.wall_ns()) < self._until:
+            self._coming = sorted([each for each in self.all if wall < each.ends], key=_STARTS)
+            self._near = self._coming[: bisect(self._coming, wall + _AHEAD_NS, key=_STARTS)]
+            times = [each.ends for each in self._near]
+            times += [each.starts - _AHEAD_NS for each in self._coming[len(self._near) :][:1]]
+            self._since, self._until = wall, min(times, default=NEVER)
         return self._near
+
+    def ends_in_ns(self) -> list[int]:
+        """How soon the open windows end, or else the next."""
+        return [each.ends - self.wall_ns() for each in self.near() or self._coming[:1]]
 
     def tightest_ns(self) -> int:
         """The shortest deadline that the open windows' next orders may have."""
