@@ -29,8 +29,8 @@ class Entitlements:
 
     def limits(self, who: Application, at: int) -> tuple[float, float]:
         """The share and the duration that bind what it asks for then. A change takes a second."""
-        own = [(since, each) for since, each in self._timed if each.node == who[0]]
+        own = [(at, Sharing(0, who[0])), *(k for k in self._timed if k[1].node == who[0])]
         first = max([n for n, (since, _) in enumerate(own) if since < at - SECOND], default=0)
         near = [each for since, each in own[first:] if since < at + SECOND]
-        limits = [each.limits.get(who[1], (1.0, math.inf)) for each in near] or [(1.0, math.inf)]
+        limits = [each.limits.get(who[1], (1.0, math.inf)) for each in near]
         return max([share for share, _ in limits]), max([duration for _, duration in limits])
