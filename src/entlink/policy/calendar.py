@@ -193,7 +193,7 @@ class Calendar:
         return not reserve or (own_ns <= (1 - reserve) * loan_ns and borrowed_ns <= most_ns)
 
     def has_qubits(self, entry: Entry, reserve: float, now: int) -> bool:
-        """A busy window or a rationed order needs its qubits at once, so all slow holds count."""
+        """An open window or a rationed order needs its qubits at once, so all slow holds count."""
         plan, qubits = entry.plan, self._queue.held.qubits
         if plan.kept_ns <= BRIEF_HOLD_NS or plan.is_rationed or entry.job.window:
             return True
@@ -207,7 +207,7 @@ class Calendar:
             lent = _LONG_LOANS * (own < qubits * reserve * _LONG_LOANS + 1)
             if holds_too_many(qubits, own + others, 0, reserve * (1 - lent)):
                 return False
-        if entry.job.spared or any(each.plan.is_rationed for each in self._queue.entries):
+        if self._slices.near() or any(each.plan.is_rationed for each in self._queue.entries):
             return not holds_too_many(qubits, *held(BRIEF_HOLD_NS, now), reserve)
         return plan.kept_ns <= NEWCOMER_WAITS_NS or not holds_too_many(
             qubits, *held(NEWCOMER_WAITS_NS, now + NEWCOMER_WAITS_NS), reserve
@@ -250,11 +250,11 @@ class Calendar:
 
     # Windows
 
-    def spared(self, job: Job, is_pressing: bool, now: int) -> float:
+    def spared(self, job: Job, is_modest: bool, now: int) -> float:
         """The part of its time that a queued job leaves to windows, other than its own.
 
-        A short job leaves less or none, as far as their orders could wait for it. They wait for
-        only one job of a flow that `is_pressing`, in case their first has a tight deadline.
+        A short job leaves less or none, as far as their orders could wait for it. In case their
+        first is tight, a flood has that excuse only for two jobs, which are likely to be in time.
         """
         limit, near = (
             max(job.deadline - now, 1),
@@ -265,10 +265,13 @@ class Calendar:
             claims = self._slices.claims("part", now, job.deadline, job.window)
             most = sum(peak(claims, Claim("", 0, job.deadline, now)))
             return min(part + max(most - sum([each.part for each in near]), 0), 1)
-        waits_ns = self._slices.tightest_ns() if part and not is_pressing else 0
-        if job.terms.confidence < _SURE and limit > (1 - part) * waits_ns:
-            return min(part, 1)  # It may well run on until its deadline.
-        return min(max(1 - (1 - part) * max(waits_ns / limit, 1), 0), 1)
+        is_sure = job.terms.confidence >= _SURE  # Any other may well run on until its deadline.
+        if not (part and (is_modest or (is_sure and len(self._queue.entries) < 2))):
+            return min(part, 1)
+        free_ns = (1 - part) * self._slices.tightest_ns()
+        return min(
+            part if limit > free_ns and not is_sure else max(1 - free_ns / limit, 0), part, 1
+        )
 
     def fits(self, job: Job, window: Slice, part: float, plan: Plan, now: int) -> bool:
         """Whether the window alone could serve the job, which would claim that `part` if long."""

@@ -175,7 +175,7 @@ class Schedule(ABC):
         """Later orders must leave these their time within the long jobs that are already queued."""
         self.slices.set(slices)
         for entry in self.queue.entries:
-            if (more := self.calendar.spared(entry.job, False, now) - entry.job.spared) > 0:
+            if (more := self.calendar.spared(entry.job, True, now) - entry.job.spared) > 0:
                 entry.job.spared, entry.keep = entry.job.spared + more, entry.keep + more
                 entry.kept_ns += more * max(entry.expires - now, 0)
 
