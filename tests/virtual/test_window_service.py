@@ -118,3 +118,17 @@ def test_a_thousand_windows_cost_an_order_few_more_calls(terms):
 
     calls(0)  # which fills the caches of plans
     assert calls(1000) < calls(0) + 10 * 30
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_flood_cannot_squeeze_an_earlier_stored_order_into_a_windows_time(restarts):
+    cluster = network()
+    stored = cluster.app("b", "key").order("a", Terms("keep", 2000, 0.8, 45_000, hold_ms=1))
+    cluster.run(0.1)
+    assert Desk(cluster).reserve(from_s=22).windows
+    if restarts:
+        cluster.inject("rekey", "a", for_s=0.01)
+    poisson(cluster, "b", "flood", *FLOODS["sets"], 20)
+    cluster.run(20)
+    orders = play(cluster, "sets", 24, apart_s=0.115)
+    assert len(orders) - fulfilled(orders) <= 2 and str(stored.outcome) == "fulfilled"

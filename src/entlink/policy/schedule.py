@@ -158,7 +158,7 @@ class Schedule(ABC):
             place = (
                 min(plan.worth, TIGHT),
                 max(behind_ns, 0),
-                round(100 * max(entry.keep - job.spared, 0)),
+                round(100 * (entry.keep - job.spared)),
                 held,
             )
         percent = math.ceil(100 * self.reserve_for(job))

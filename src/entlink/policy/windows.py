@@ -70,8 +70,10 @@ class Slices:
         self, of: Literal["part", "qubits"], now: int, until: int, but: Slice | None = None
     ) -> list[Claim]:
         """Those of the windows between these two times on the link's clock."""
+        if not self.all:
+            return []
         self.near()
-        lag_ns = self.lag_ns(now) if self._coming else 0
+        lag_ns = self.lag_ns(now)
         some = self._coming[: bisect(self._coming, until - lag_ns, key=_STARTS)]
         return [
             Claim(each.flow, getattr(each, of), each.ends + lag_ns, each.starts + lag_ns)
