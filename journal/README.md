@@ -58,6 +58,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Stops and moves as wishes that hosts carry out](wishes.md)
 - [When a host may start without etcd](start-without-etcd.md)
 - [Lending the reserve](lending-the-reserve.md)
+- [One calendar, windows and limits](calendar.md)
 - [Room for named starts, and beside them](room-for-named-starts.md)
 - [A model of moves to new standbys](standbys_model.py)
 
