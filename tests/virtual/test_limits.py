@@ -8,6 +8,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Limits, Reason, Terms
 from entlink.wire import client_messages as wire
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
+from tests.support.windows import Desk
 
 RATE, HOUR_MS = 200, 3_600_000
 LONG = {
@@ -99,3 +100,12 @@ def test_a_new_limit_evicts_nothing_even_after_a_restart():
     cluster.inject("kill", "a", for_s=0.2)
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
+
+
+def test_the_simple_policies_keep_limits_too_and_promise_no_window():
+    cluster = Cluster([link(success_prob=1e-4)], policy="fcfs")
+    assert Desk(cluster).reserve().refusal.reason is Reason.HOPELESS
+    limit(cluster, "a", max_share=0.02)
+    assert answer(cluster, "a", LONG["measured"](0.1)).limit == "max_share"
+    first, second = (answer(cluster, "a", SENSING) for _ in range(2))
+    assert first is None and second.limit == "max_share"

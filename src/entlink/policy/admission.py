@@ -12,11 +12,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Cause, Limits, Quote
+from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
 from entlink.model.reservation import Place
 from entlink.model.time import MS, SECOND
-from entlink.policy import booking_admission, explanations, standing_admission, starts
+from entlink.policy import booking_admission, explanations, limits, standing_admission, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
 from entlink.policy.duration import risk
@@ -40,7 +40,7 @@ from entlink.policy.shapes import Shapes
 from entlink.policy.shares import HOARDING, Flow, Shares, has_place
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
-from entlink.policy.windows import Claim, Slice
+from entlink.policy.windows import Slice
 
 PLACES = 128
 """A link has this many places for orders that still need pairs."""
@@ -75,7 +75,7 @@ class Admission(Schedule):
 
     def quote(self, job: Job, now: int) -> Quote:
         self.queue.catch_up()
-        if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
+        if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
             return refusal
         if job.terms.periods:
             return self._judge_standing(job, now).quote
@@ -92,7 +92,7 @@ class Admission(Schedule):
     def admit(self, job: Job, now: int) -> Quote | None:
         if self.queue.entries:
             self.queue.catch_up()
-        if job.limits and (refusal := self._beyond_limits(job, job.limits, now)):
+        if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
             self.lobby.waits.pop(job, None)
             return refusal
         if job.terms.periods:
@@ -255,16 +255,6 @@ class Admission(Schedule):
             return standing_admission.before_the_turns(self, job, now) or judgement
         return judgement
 
-    def _beyond_limits(self, job: Job, limits: Limits, now: int) -> Quote | None:
-        """Terms that the hardware cannot serve are refused for that instead."""
-        terms = job.terms
-        if explanations.impossible(self.link, terms):
-            return None
-        plan, claim = self.plan(job, TIGHT), Claim(job.flow, self.part_of(job), job.deadline, now)
-        held = plan.most_held if plan.kept_ns > NEWCOMER_WAITS_NS else 0
-        lasts_ns = max(terms.deadline_ns, terms.hold_ns)
-        return self.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
-
     def _note(self, job: Job, plan: Plan, now: int) -> Flow:
         """Charge the flow for the job's time at the head of the queue, and for its qubits' time."""
         cost_ns = 0.0 if job.terms.periods or is_booking(job.terms) else plan.cost_ns
@@ -336,7 +326,7 @@ class Admission(Schedule):
         return quote
 
     def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
-        if job.limits and self._beyond_limits(job, job.limits, now):
+        if job.limits and limits.refusal(self, job, job.limits, now):
             return None
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance

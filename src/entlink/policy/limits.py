@@ -5,9 +5,14 @@ from functools import lru_cache
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
-from entlink.model.orders import MAX_DEADLINE_MS, Quote, Reason, Terms
+from entlink.model.orders import MAX_DEADLINE_MS, Limits, Quote, Reason, Terms
 from entlink.model.physics import Calibration
 from entlink.policy import explanations, standing_admission
+from entlink.policy.job import Job
+from entlink.policy.margins import TIGHT
+from entlink.policy.plans import NEWCOMER_WAITS_NS
+from entlink.policy.schedule import Schedule
+from entlink.policy.windows import Claim
 
 LEAST_CHANCE = 0.01
 """Whatever its confidence, no order is admitted below this chance."""
@@ -15,6 +20,19 @@ LEAST_CHANCE = 0.01
 
 def to_judge(terms: Terms) -> Terms:
     return terms if terms.confidence >= LEAST_CHANCE else replace(terms, confidence=LEAST_CHANCE)
+
+
+def refusal(schedule: Schedule, job: Job, limits: Limits, now: int) -> Quote | None:
+    """For the operator's limits. Terms that the hardware cannot serve are refused for that."""
+    if explanations.impossible(schedule.link, terms := job.terms):
+        return None
+    plan, claim = (
+        schedule.plan(job, TIGHT),
+        Claim(job.flow, schedule.part_of(job), job.deadline, now),
+    )
+    held = plan.most_held if plan.kept_ns > NEWCOMER_WAITS_NS else 0
+    lasts_ns = max(terms.deadline_ns, terms.hold_ns)
+    return schedule.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
 
 
 def obstacle(

@@ -3,7 +3,7 @@
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.reservation import Place
 from entlink.model.time import NEVER
-from entlink.policy import explanations, standing_admission
+from entlink.policy import explanations, limits, standing_admission
 from entlink.policy.admission import PLACES
 from entlink.policy.job import Job
 from entlink.policy.margins import TIGHT
@@ -15,8 +15,11 @@ class FirstComeFirstServed(Schedule):
 
     places = PLACES
     discards = True
+    keeps_windows = False
 
     def quote(self, job: Job, now: int) -> Quote:
+        if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
+            return refusal
         if explanations.objection(self.link, job.terms):
             judge = standing_admission if job.terms.periods else explanations
             return judge.beyond_the_hardware(self, 0, job) or Quote(0.0)
@@ -27,6 +30,7 @@ class FirstComeFirstServed(Schedule):
     def admit(self, job: Job, now: int) -> Quote:
         if (quote := self.quote(job, now)).reason is None:
             self.restore(job, now)
+            self.calendar.charge(job, self.plan(job, TIGHT).cost_ns)
         return quote
 
     def restore(self, job: Job, now: int) -> bool:

@@ -49,6 +49,7 @@ _NOISY_TEST_SHARE = 0.15
 class Schedule(ABC):
     discards = False
     """Whether the halves of a job that fails are lost with it."""
+    keeps_windows = True
 
     def __init__(self, link: Calibration, reserve: float) -> None:
         self.reserve = reserve

@@ -82,6 +82,8 @@ class LeadWindows:
         if not (self._epochs.is_equipped() and self._is_whole(now)):
             trouble = troubles.of_link(end, now, NEVER) or Reason.CATCHING_UP
             return WindowRefused(wish.number, refusal(trouble))
+        if not self._policy.keeps_windows:
+            return WindowRefused(wish.number, refusal(Reason.HOPELESS))
         wall_ms, link_now = end.host.wall_ns() // MS, end.clock.at_least(now)
         if not wall_ms < window.end_ms <= wall_ms + MAX_AHEAD_MS:
             return WindowRefused(wish.number, refusal(Reason.WINDOW_CLOSED))
