@@ -34,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--period-ms", type=numbers.positive, metavar="MS", help="the length of those periods")
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
     add("--wait", action="store_true", help="if it is refused for now, go on until its deadline")
+    add("--window", metavar="ID", help="use this window of `entlink reserve`")
     add("--id", help="lets a repeated command carry on with the order (default: random)")
     add("--take-over", action="store_true", help="with --id: the earlier command is surely gone")
     add("--quote", action="store_true", help="only ask what the link would answer")
@@ -81,7 +82,8 @@ def _placed(
 ) -> BlockingOrder[Any]:
     client.session.lanes.are_used = False
     try:
-        return client.create(peer, receiver, terms, bases=args.bases, id=args.id, wait=args.wait)
+        how = {"id": args.id, "wait": args.wait, "window": args.window}
+        return client.create(peer, receiver, terms, bases=args.bases, **how)
     except HeldElsewhere as known:
         if args.take_over and terms.is_resumable and not known.status.attended:
             return client.resume(known.status.order)
@@ -92,7 +94,7 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
     printer = Printer(as_json=args.json)
     peer, _, receiver = args.to.partition("/")
     if args.quote:
-        quote = client.quote(peer, terms)
+        quote = client.quote(peer, terms, window=args.window or "")
         printer.quote(quote, terms)
         return int(quote.reason is not None)
     receiver = receiver or client.credential.app

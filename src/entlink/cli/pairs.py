@@ -18,20 +18,24 @@ from entlink.model.physics import Basis
 from entlink.wire.client_messages import DEFAULT_BASES
 
 
-def add_arguments(parser: argparse.ArgumentParser) -> None:
+def add_caller(parser: argparse.ArgumentParser) -> None:
     who = parser.add_mutually_exclusive_group()
     who.add_argument(
         "--as", dest="who", metavar="NODE/APP", help="use this credential of the network's folder"
     )
     who.add_argument("--credential", type=Path, metavar="FILE", help="default: $ENTLINK_CREDENTIAL")
     add_directory(parser)
+    parser.add_argument("--json", action="store_true", help="print one JSON object a line")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_caller(parser)
     parser.add_argument(
         "--bases",
         type=_parse_bases,
         default=DEFAULT_BASES,
         help="for measured pairs: X, Y, Z or THETA[:PHI] in degrees, with commas (default: Z,X)",
     )
-    parser.add_argument("--json", action="store_true", help="print one JSON object a line")
 
 
 @contextmanager

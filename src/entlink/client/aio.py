@@ -5,7 +5,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self
 
-from entlink.client.calls import groups, orders, past, qubits, questions, voids
+from entlink.client.calls import groups, orders, past, qubits, questions, voids, windows
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import AsyncProgram
 from entlink.client.connection import Connection
@@ -95,6 +95,9 @@ class AsyncClient(BaseClient):
     past_orders = _method(past.past_orders)
     usage = _method(past.usage)
     cancel = _method(questions.cancel)
+    reserve = _method(windows.reserve)
+    cancel_window = _method(windows.cancel_window)
+    windows = _method(windows.windows)
     links = _method(questions.links)
     inspect = _method(questions.inspect)
     drain = _method(questions.drain)

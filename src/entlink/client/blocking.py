@@ -16,7 +16,7 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self
 from weakref import WeakSet
 
-from entlink.client.calls import groups, orders, past, qubits, questions, voids
+from entlink.client.calls import groups, orders, past, qubits, questions, voids, windows
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
@@ -139,6 +139,9 @@ class Client(BaseClient):
     past_orders = _method(past.past_orders)
     usage = _method(past.usage)
     cancel = _method(questions.cancel)
+    reserve = _method(windows.reserve)
+    cancel_window = _method(windows.cancel_window)
+    windows = _method(windows.windows)
     links = _method(questions.links)
     inspect = _method(questions.inspect)
     drain = _method(questions.drain)

@@ -3,6 +3,7 @@
 import sys
 import traceback
 from collections.abc import Sequence
+from datetime import datetime
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.processor import Limit
@@ -77,6 +78,9 @@ class ProtocolError(EntlinkError):
 class Refused(EntlinkError):
     """The order was not admitted. `quote` says why, when to retry, and what would be."""
 
+    free_start: datetime | None = None
+    """For a window, the nearest start at which the link has room for it."""
+
     def __init__(self, order: str, quote: Quote, peer: str | None = None) -> None:
         super().__init__(order, quote)
         self.peer = peer
@@ -90,7 +94,8 @@ class Refused(EntlinkError):
         cause = f"cause: {self.quote.cause}, " if self.quote.cause else ""
         cause = f"the operator's limit: {self.quote.limit}, " if self.quote.limit else cause
         reason = f"{self.reason} on the link to {self.peer}" if self.peer else self.reason
-        return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g})"
+        free = f"; it would fit from {self.free_start.isoformat()}" if self.free_start else ""
+        return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g}){free}"
 
 
 class GroupFailed(EntlinkError):

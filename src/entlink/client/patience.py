@@ -46,6 +46,7 @@ class Waiter:
     terms: Terms
     called: int
     id: str | None = None
+    window: str = ""
 
     @property
     def last_try_at(self) -> int:
@@ -83,14 +84,14 @@ class Patience:
     def __init__(self, clock: Callable[[], int], wake: Callable[[Waiter], object]) -> None:
         self._clock = clock
         self._wake = wake
-        self._lines: dict[tuple[Receivers, Terms], _Line] = {}
+        self._lines: dict[tuple[Receivers, Terms, str], _Line] = {}
         self._retried_at: dict[frozenset[str], int] = {}  # by the peers
 
     def place(
         self, session: Session, waiter: Waiter, attempt: Callable[[Terms, int], Tries[T]]
     ) -> Tries[T]:
         """`attempt` places these terms as submitted at that time, or raises `Refused`."""
-        line = self._lines.setdefault((waiter.receivers, waiter.terms), _Line())
+        line = self._lines.setdefault((waiter.receivers, waiter.terms, waiter.window), _Line())
         is_prompt, name, first_refused = not line.waiters and session.connected, "", 0
         retry_ms: float | None
         try:
@@ -128,7 +129,7 @@ class Patience:
 
     def leave(self, waiter: Waiter) -> None:
         """This can follow itself, also if an interrupt has broken it off."""
-        if line := self._lines.get(key := (waiter.receivers, waiter.terms)):
+        if line := self._lines.get(key := (waiter.receivers, waiter.terms, waiter.window)):
             line.waiters.pop(waiter, None)
             if line.waiters:
                 self._wake(next(iter(line.waiters)))

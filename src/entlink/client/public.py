@@ -6,6 +6,7 @@ from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBloc
 from entlink.client.calls.past import OrderPage, Usage
 from entlink.client.calls.programs import AsyncProgram, Program, Qubit
 from entlink.client.calls.questions import NotFound
+from entlink.client.calls.windows import Window
 from entlink.client.credential import Credential
 from entlink.client.errors import (
     ClientClosed,
@@ -88,6 +89,7 @@ __all__ = [
     "Unrecorded",
     "Usage",
     "UsageRow",
+    "Window",
     "X",
     "Y",
     "Z",

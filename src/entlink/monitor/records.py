@@ -15,11 +15,12 @@ from entlink.wire.queries import Selection
 
 Paged = (
     queries.GetUsage | queries.ListOrders | queries.FollowOrders | queries.GetRefusals
-    | queries.GetLevels
+    | queries.GetLevels | queries.ListWindows
 )  # fmt: skip
 Page = TypeVar(
-    "Page", queries.UsageAnswer, queries.OrdersAnswer, queries.RefusalsAnswer, queries.LevelsAnswer
-)
+    "Page", queries.UsageAnswer, queries.OrdersAnswer, queries.RefusalsAnswer, queries.LevelsAnswer,
+    queries.WindowsAnswer,
+)  # fmt: skip
 
 
 def store_of(

@@ -41,10 +41,12 @@ class Routes:
         snapshot: Callable[[], NetworkSnapshot | None],
         detail: Callable[[str], LinkDetail | None],
         levels: Callable[[str, str], object] = lambda *_: None,
+        windows: Callable[[str], object] = lambda _: None,
     ) -> None:
         self._snapshot = snapshot
         self._detail = detail
         self._levels = levels
+        self._windows = windows
         self._assets = {
             f"/{file.name}": Response(HTTPStatus.OK, content_type, file.read_bytes())
             for file in (resources.files(__package__) / "static").iterdir()
@@ -94,6 +96,8 @@ class Routes:
                 if detail := self._detail(link):
                     return _json(detail)
                 return error(HTTPStatus.NOT_FOUND, f"no link {link} is watched")
+            case ["api", "links", link, "windows"]:
+                return _json(self._windows(link))
             case ["api", "levels", span, *name] if span in SPANS:
                 return _json(self._levels(span, "/".join(name)))
         return None

@@ -38,11 +38,14 @@ async def serve(
     def detail(link: str) -> LinkDetail | None:
         return asyncio.run_coroutine_threadsafe(watcher.detail(link), loop).result()
 
+    def windows(link: str) -> object:
+        return asyncio.run_coroutine_threadsafe(watcher.windows_of(link), loop).result()
+
     def levels(span: str, name: str) -> object:
         return asyncio.run_coroutine_threadsafe(watcher.levels_of(span, name), loop).result()
 
     try:
-        server = _Server(host, port, token, Routes(watcher.fresh_snapshot, detail, levels))
+        server = _Server(host, port, token, Routes(watcher.fresh_snapshot, detail, levels, windows))
     except OSError as failure:
         raise NetworkError(f"cannot listen on {host} port {port}: {failure.strerror}") from failure
     with server:

@@ -11,6 +11,7 @@ from entlink.client.blocks import RoundBlock
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.rounds import outcome_of, usual_limits
 from entlink.client.calls.waiting import after, in_line, news_of_any
+from entlink.client.calls.windows import Window, id_of
 from entlink.client.errors import EntlinkError, InvalidRequest, NoOrder
 from entlink.client.groups.gathering import Gathering, checked
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
@@ -37,31 +38,40 @@ def create_group(
     use_within_ms: float | None = None,
     confidence: float = 0.95,
     wait: bool = False,
+    window: Window | str | None = None,
 ) -> Steps[Group]:
     """Get a set of `pairs` with each `(peer, receiver)`, all above `min_fidelity` at one instant.
 
     Raises `Refused` if the chance of that is below `confidence`, and otherwise may raise
     `GroupFailed` by the deadline. Either way no qubit stays held.
     With `wait`, a refusal that could pass is raised only once the group's time is up.
+    With a `window`, or its ID, each leg uses its link's window of that ID.
     """
     terms = Terms(
         "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
     )
-    by_peer, terms = checked(receivers, terms)
-    attempt = partial(_gather, client, by_peer, wait)
+    by_peer, terms = checked(receivers, terms, window := id_of(window))
+    attempt = partial(_gather, client, by_peer, wait, window)
     if wait:
-        return in_line(client, Waiter(tuple(by_peer.items()), terms, now_ns()), attempt)
+        return in_line(
+            client, Waiter(tuple(by_peer.items()), terms, now_ns(), None, window), attempt
+        )
     return attempt(terms, now_ns())
 
 
 def _gather(
-    client: BaseClient, by_peer: dict[str, str], waits: bool, terms: Terms, submitted: int
+    client: BaseClient,
+    by_peer: dict[str, str],
+    waits: bool,
+    window: str,
+    terms: Terms,
+    submitted: int,
 ) -> Steps[Group]:
     session = client.session
     id = session.lanes.made_up_id(f"g{next(_numbers)}")
     session.show_life()
     host = session, now_ns, client._answers, client._leftover_legs
-    gathering = Gathering(*host, id, by_peer, terms, submitted, waits=waits)
+    gathering = Gathering(*host, id, by_peer, terms, submitted, waits=waits, window=window)
     client._unless_returned(gathering.discard)
     with closing(gathering.run()) as steps:
         while True:

@@ -21,6 +21,7 @@ from entlink.client.calls.waiting import (
     patiently,
     pause,
 )
+from entlink.client.calls.windows import Window, id_of
 from entlink.client.codec import check
 from entlink.client.errors import (
     HeldElsewhere,
@@ -73,6 +74,7 @@ def create_keep(
     id: str | None = None,
     unique_id: bool = False,
     wait: bool = False,
+    window: Window | str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
     """Order stored pairs with the application `receiver` at the neighbouring node `peer`.
 
@@ -82,9 +84,8 @@ def create_keep(
     """
     holding = together, hold_ms, confidence, use_within_ms
     terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding, fresh=fresh)
-    return create(
-        client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns, wait=wait
-    )
+    how: dict[str, Any] = {"id": id, "unique_id": unique_id, "wait": wait, "window": window}
+    return create(client, peer, receiver, terms, start_ns=start_ns, **how)
 
 
 def create_standing(
@@ -105,6 +106,7 @@ def create_standing(
     id: str | None = None,
     unique_id: bool = False,
     wait: bool = False,
+    window: Window | str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
     """Order a set of stored pairs in each of `periods` periods, from `start_ns` or from soon.
 
@@ -121,9 +123,8 @@ def create_standing(
         )
     except (TypeError, OverflowError):
         raise InvalidRequest("`period_ms`, `periods` and `use_within_ms` must be numbers") from None
-    return create(
-        client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns, wait=wait
-    )
+    how: dict[str, Any] = {"id": id, "unique_id": unique_id, "wait": wait, "window": window}
+    return create(client, peer, receiver, terms, start_ns=start_ns, **how)
 
 
 def create_measure(
@@ -141,14 +142,15 @@ def create_measure(
     unique_id: bool = False,
     auto_ack: bool = True,
     wait: bool = False,
+    window: Window | str | None = None,
 ) -> Steps[Reader[MeasuredBlock]]:
     """Order pairs that are measured at once, at this end in a basis drawn from `bases`.
 
     With `auto_ack`, asking for the next block acknowledges the last: save it first.
     """
     terms = Terms("measure", pairs, min_fidelity, deadline_ms, confidence=confidence)
-    how: dict[str, Any] = {"id": id, "unique_id": unique_id, "auto_ack": auto_ack, "wait": wait}
-    return create(client, peer, receiver, terms, bases=bases, **how)
+    how: dict[str, Any] = {"id": id, "unique_id": unique_id, "wait": wait, "window": window}
+    return create(client, peer, receiver, terms, bases=bases, auto_ack=auto_ack, **how)
 
 
 def create(
@@ -164,26 +166,31 @@ def create(
     auto_ack: bool = True,
     start_ns: int | None = None,
     wait: bool = False,
+    window: Window | str | None = None,
 ) -> Steps[Reader[Any]]:
     """Place an order on ready-made terms, such as a counter-offer's.
 
     If an earlier client of this application placed this `id`, the result is that order.
     With `unique_id`, it is refused while a neighbour that may have that order cannot be asked.
     With `wait`, a refusal that could pass is raised only once the order's time is up.
+    With a `window`, or its ID, the order uses what that has set aside.
     """
-    call = client, peer, receiver, bases, id, unique_id, auto_ack
+    window = id_of(window) if window else ""
+    call = client, peer, receiver, bases, id, unique_id, auto_ack, window
     if not wait and start_ns is None:
         return _place(*call, None, terms, None)
     called = now_ns()
     if start_ns is not None:
         terms, called = _starting_at(start_ns, terms, called)
     terms = check(
-        wire.Order("-" if id is None else id, peer, receiver, terms, called, now=called)
+        wire.Order(
+            "-" if id is None else id, peer, receiver, terms, called, window=window, now=called
+        )
     ).terms
     attempt = partial(_place, *call, partial(_is_same_call, peer, receiver, terms, wait))
     if not wait:
         return attempt(terms, called)
-    waiter = Waiter(((peer, receiver),), terms, called, id)
+    waiter = Waiter(((peer, receiver),), terms, called, id, window)
     if id is not None:
         attempt = partial(_once_welcome, client, waiter, attempt)
     return in_line(client, waiter, attempt)
@@ -210,7 +217,9 @@ def _once_welcome(
             why = refusal(Reason.NOT_ACCEPTING if places is None else Reason.OVER_RECEIVER_LIMIT)
     if why.reason:
         with suppress(NodeBusy, NodeUnreachable):
-            ref = session.ask_aside(wire.GetQuote, now_ns(), peer=peer, terms=terms)
+            ref = session.ask_aside(
+                wire.GetQuote, now_ns(), peer=peer, terms=terms, window=waiter.window
+            )
             quote = (yield from answer_to(client, ref, wire.Quoted, by=by)).quote
             why = quote if quote.reason else why
             if (yield from status_of(client, name, None, 0, by=by)).opened:
@@ -230,6 +239,7 @@ def _place(
     id: str | None,
     unique_id: bool,
     auto_ack: bool,
+    window: str,
     is_same_call: Callable[[wire.Status], bool] | None,
     terms: Terms,
     submitted: int | None,
@@ -247,6 +257,7 @@ def _place(
         submitted=submitted,
         may_repeat=id is not None,
         unique_id=unique_id,
+        window=window,
     )
     try:
         reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)

@@ -20,9 +20,10 @@ class NotFound(NamedTuple):
     """The links to these neighbours surely had no such order. It says nothing of any other."""
 
 
-def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
-    """What the link would answer now. Nothing is placed or reserved."""
-    return (yield from ask(client, wire.GetQuote, wire.Quoted, peer=peer, terms=terms)).quote
+def quote(client: BaseClient, /, peer: str, terms: Terms, *, window: str = "") -> Steps[Quote]:
+    """What the link would answer now, within the `window` of that ID. Nothing is placed."""
+    about = {"peer": peer, "terms": terms, "window": window}
+    return (yield from ask(client, wire.GetQuote, wire.Quoted, **about)).quote
 
 
 def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.Status]:

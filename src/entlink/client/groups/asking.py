@@ -19,7 +19,10 @@ Answers = dict[int, events.Answer | None]
 class Asker:
     """A group's questions to its node."""
 
-    def __init__(self, session: Session, clock: Callable[[], int], answers: Answers) -> None:
+    def __init__(
+        self, session: Session, clock: Callable[[], int], answers: Answers, window: str
+    ) -> None:
+        self.window = window
         self._session = session
         self._clock = clock
         self._answers = answers
@@ -29,7 +32,7 @@ class Asker:
         return self._await(self._session.ask(wire.GetLinks, self._clock()))
 
     def ask_quotes(self, peers: Sequence[str], terms: Terms) -> list[int]:
-        ask = partial(self._session.ask_aside, wire.GetQuote, terms=terms)
+        ask = partial(self._session.ask_aside, wire.GetQuote, terms=terms, window=self.window)
         return [self._await(ask(self._clock(), peer=peer)) for peer in peers]
 
     def ask_receiver(self, peer: str, receiver: str) -> int:

@@ -65,6 +65,7 @@ class Gathering:
         submitted: int,
         *,
         waits: bool = False,
+        window: str = "",
     ) -> None:
         """`terms` are those of one link's set, with the group's deadline and confidence.
 
@@ -78,7 +79,7 @@ class Gathering:
         """The group's chance. It is None until the group is admitted."""
         self._session = session
         self._clock = clock
-        self._asker = Asker(session, clock, answers)
+        self._asker = Asker(session, clock, answers, window)
         self._leftovers = leftovers
         self._id = id
         self._submitted = self._booked_at = submitted
@@ -204,7 +205,14 @@ class Gathering:
         for number, (peer, receiver) in enumerate(self._receivers.by_peer.items()):
             id, now = f"{self._id}.{terms.round}-{number}", self._clock()
             leg = self._session.place(
-                peer, receiver, terms, now, id=id, submitted=submitted, new_id=True
+                peer,
+                receiver,
+                terms,
+                now,
+                id=id,
+                submitted=submitted,
+                new_id=True,
+                window=self._asker.window,
             )
             assert isinstance(leg, Leg)
             self.legs.append(leg)
@@ -416,10 +424,12 @@ class Gathering:
         return None if first and is_hopeless and _is_for_luck(first[1]) else first
 
 
-def checked(receivers: Sequence[tuple[str, str]], terms: Terms) -> tuple[dict[str, str], Terms]:
+def checked(
+    receivers: Sequence[tuple[str, str]], terms: Terms, window: str = ""
+) -> tuple[dict[str, str], Terms]:
     """Each peer's receiver, and the terms as a node would read them."""
     for peer, receiver in (by_peer := _by_peer(receivers)).items():
-        terms = check(wire.Order("-", peer, receiver, terms, 0, now=0)).terms
+        terms = check(wire.Order("-", peer, receiver, terms, 0, window=window, now=0)).terms
     return by_peer, terms
 
 

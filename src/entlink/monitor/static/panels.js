@@ -1,5 +1,6 @@
 // The side of the page: the chosen node or link, and the links most worth a look.
 
+import { calendar } from "./calendar.js";
 import { SteadyList, anchor, breakable, byId, figure, html, patch, pill, quiet, table } from "./dom.js";
 import { arrival } from "./hosts.js";
 import { LINK_STATES, MARKS, PLANNED, has, isTrouble } from "./network.js";
@@ -64,7 +65,7 @@ export function nodePanel(node) {
 }
 
 /** `detail` is null until the link's ends have answered, or has only a `failure`. */
-export function linkPanel(link, detail) {
+export function linkPanel(link, detail, windows) {
   if (!detail?.link) return [heading(link), quiet(detail?.failure ?? "Asking both ends")];
   const { calibration, ends, queue } = detail;
   const { counters, open_orders, silent, state, why } = detail.link;
@@ -96,6 +97,7 @@ export function linkPanel(link, detail) {
       figure("Pairs", count(counters.pairs ?? 0)),
     ),
     quiet(silent.length ? "" : `Counted over the last ${since}`),
+    ...calendar(windows, calibration),
     measurements(detail.link.measured ?? {}, calibration),
     quiet(hardware.join(" · ")),
     quiet([link.a, link.b].map((end) => `${end.name} on ${hostOf(end)}`).join(" · ")),
