@@ -9,6 +9,7 @@ import sys
 from collections.abc import Sequence
 
 from entlink.cli.asking import add_network_options, as_json
+from entlink.cli.numbers import plain
 from entlink.cli.options import layout_of
 from entlink.cli.selecting import add_filters, add_forms, check_names, selection_of
 from entlink.client.calls.windows import Window
@@ -39,8 +40,7 @@ def run(args: argparse.Namespace) -> int:
 def show(windows: Sequence[Window], *, is_json: bool, is_csv: bool = False) -> None:
     headings, text = Window.__struct_fields__, as_text if is_csv else str
     rows = [
-        [text(w.name), text(w.peer), f"{w.pairs_per_s:g}", str(w.qubits)]
-        + [moment(w.start.timestamp()), moment(w.end.timestamp()), w.ended or ""]
+        [text(w.name), text(w.peer), plain(w.pairs_per_s), str(w.qubits), *_when(w), w.ended or ""]
         for w in windows
     ]
     if is_json:
@@ -49,3 +49,7 @@ def show(windows: Sequence[Window], *, is_json: bool, is_csv: bool = False) -> N
         csv.writer(sys.stdout, lineterminator="\n").writerows([headings, *rows])
     else:
         print("\n".join(columns([*map(str.upper, headings)], rows)) or "No window matches.")
+
+
+def _when(window: Window) -> tuple[str, str]:
+    return moment(window.start.timestamp()), moment(window.end.timestamp())

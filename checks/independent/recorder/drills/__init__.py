@@ -26,6 +26,7 @@ from . import (
     standing,
     tickets,
     waits,
+    windows,
 )
 from .stage import Stage
 
@@ -43,7 +44,7 @@ def run(out: Path, prefixes: list[str], seed: int) -> None:
     restarting = rollbacks.DRILLS | repeats.DRILLS | tickets.DRILLS
     rounds = [list(drills.items()) for drills in (light, restarting)]
     loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS | groups.DRILLS
-    loaded |= patience.DRILLS
+    loaded |= patience.DRILLS | windows.DRILLS
     loaded_jobs = list(loaded.items())
     cpus = len(os.sched_getaffinity(0))
     for jobs, at_once in *((jobs, len(jobs)) for jobs in rounds), (loaded_jobs, max(1, cpus // 2)):

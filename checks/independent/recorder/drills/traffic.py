@@ -28,6 +28,7 @@ class Flow:
     per_s: float
     even: bool = False  # otherwise the gaps are random
     dawdle_s: float = 0  # before the requester reads
+    window: str | None = None
 
     async def run(self, layout: Layout, seconds: float, skip_s: float = 0) -> list[Fate]:
         """Those of the orders placed after `skip_s`."""
@@ -55,7 +56,8 @@ class Flow:
     async def _place(self, client, until: float) -> Fate:
         """An order of over a minute is cancelled when the flow ends."""
         try:
-            order = await client.create(self.peer, self.app, entlink.Terms(**self.terms))
+            terms = entlink.Terms(**self.terms)
+            order = await client.create(self.peer, self.app, terms, window=self.window)
         except (entlink.Refused, entlink.Unanswered) as error:
             return Fate(str(error.reason))
         if self.terms["deadline_ms"] > 60_000:
