@@ -21,6 +21,7 @@ COMMANDS = {
         "demo": "run a small metro with loss and a node kill, and audit it",
         "order": "order pairs from an application at a neighbouring node",
         "receive": "accept orders and print their pairs",
+        "reserve": "set a part of a link aside for some time, or list or cancel such windows",
         "netqasm": "run a NetQASM application",
     },
     "Run a network": {
@@ -38,6 +39,7 @@ COMMANDS = {
         "alerts": "print alerting rules for Prometheus",
         "usage": "show each application's orders, pairs and qubit time, by link and hour",
         "orders": "list recorded orders, or feed them to another system",
+        "windows": "list recorded windows",
         "levels": "show the service that each application or link got in some period",
         "dashboard": "serve a live page, Prometheus metrics and a health check",
     },

@@ -8,9 +8,11 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Collection
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec import Struct
 
+from entlink.client.aio import AsyncClient
 from entlink.model.names import ends_of
 from entlink.monitor import activity, levels
 from entlink.monitor.activity import ActivitySample, Rates, Window
@@ -22,6 +24,7 @@ from entlink.monitor.probe import (
     NoAnswer,
     NodeProbe,
     Reading,
+    ask,
     credential_trouble,
     has_moved_away,
     is_any_missing,
@@ -233,6 +236,15 @@ class Watcher:
             await asyncio.sleep(
                 _LEVELS_EVERY * max(self.interval_s, (time.monotonic() - began_s) / 3)
             )
+
+    async def windows_of(self, link: str) -> dict[str, object]:
+        """It has a connection of its own, as a link that is down keeps the answer waiting."""
+        ends = ends_of(link) if link in self._network.links else ()
+        if not (node := next((end for end in ends if end in self._probes), None)):
+            raise NetworkError(f"no link {link} is watched")
+        question = partial(AsyncClient.windows, peer=min({*ends} - {node}))
+        found = await ask(self._layout, node, lambda probe: probe.ask(question), self._timeout_s)
+        return {"failure": found.why} if isinstance(found, NoAnswer) else {"windows": found}
 
     async def levels_of(self, span: str, name: str) -> dict[str, object]:
         """Raises a `NetworkError` if no store answers."""

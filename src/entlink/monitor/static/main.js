@@ -15,6 +15,7 @@ const REFRESH_MS = 1000;
 const PATIENCE_MS = 10_000;
 const STALE_MS = 2000;
 const LEVELS_MS = 30_000;
+const WINDOWS_MS = 10_000;
 const TYPING_MS = 400;
 const MAX_FOUND = 24;
 const HEALTH = {
@@ -27,6 +28,7 @@ const HEALTH = {
 let network = null;
 let shownAt = null;
 let detail = null;
+let windows = null;
 let only = null;
 let events = [];
 let typing = null;
@@ -142,21 +144,25 @@ function showNetwork(answer) {
   render();
   refreshSetbacks();
   if (network !== earlier) checkAddress();
+  if (!earlier) refreshWindows();
 }
 
 function showHealth(colour, text) {
   set(byId("health"), { class: `pill ${colour}` }).textContent = text;
 }
 
-async function refreshLink() {
+async function askLink(topic, take) {
   const link = selected();
   if (!link || link.links) return;
   const failed = ({ message }) => ({ failure: `Could not ask its ends: ${message}` });
-  const answer = await get(`api/links/${encodeURIComponent(link.name)}`).catch(failed);
+  const answer = await get(`api/links/${encodeURIComponent(link.name)}${topic}`).catch(failed);
   if (link !== selected()) return;
-  detail = answer;
+  take(answer);
   renderFocus();
 }
+
+const refreshLink = () => askLink("", (answer) => (detail = answer));
+const refreshWindows = () => askLink("/windows", (answer) => (windows = answer));
 
 const filter = () => `${selected()?.name ?? ""} ${byId("filter").value}`.trim();
 
@@ -221,7 +227,7 @@ function renderFocus() {
   const item = selected(), panel = byId("focus");
   panel.hidden = !item;
   if (!item) return;
-  patch(panel, ...(item.links ? nodePanel(item) : linkPanel(item, detail)));
+  patch(panel, ...(item.links ? nodePanel(item) : linkPanel(item, detail, windows)));
 }
 
 /** A hidden tab asks for nothing. */
@@ -246,13 +252,14 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", () => {
   takeToken();
-  detail = null;
+  detail = windows = null;
   byId("focus").replaceChildren();
   if (!network) return;
   checkAddress();
   render();
   byId("focus").scrollIntoView({ block: "nearest" });
   refreshLink();
+  refreshWindows();
   refreshSetbacks();
 });
 addEventListener("keydown", ({ key }) => key === "Escape" && (location.hash = ""));
@@ -260,4 +267,5 @@ signIn(sessionStorage.token ?? "");
 takeToken();
 repeat(refreshNetwork);
 repeat(refreshLink);
+repeat(refreshWindows, WINDOWS_MS);
 repeat(refreshLevels, LEVELS_MS);
