@@ -102,7 +102,7 @@ def _about(
     peer: str | None,
 ) -> Steps[list[Window]]:
     if isinstance(window, Window):
-        window, peer = window.name, window.peer
+        peer, window = window.peer, window.name
     name, found = client.session.name_of(window) if window else "", []
     for each in [peer] if peer else [link.peer for link in (yield from links(client))]:
         question = partial(ask, client, kind, wire.Windows, peer=each, window=name)
