@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 from functools import partial
 
 import pytest
@@ -511,3 +512,24 @@ def test_typing_an_application_s_name_shows_its_service(cluster, alice, dashboar
     expect(page.locator("#hosts .warning")).to_contain_text("recorder.0 at")
     subject.fill("b:a")
     expect(page.locator("#levels dd").first).to_have_text("4")
+
+
+def test_a_link_shows_its_coming_days(cluster, alice, dashboard, page):
+    noon = (datetime.now() + timedelta(days=2)).replace(hour=12, minute=0, second=0).astimezone()
+    for id, hours in ("one", 6), ("two", 24), ("gone", 1):
+        end = noon + timedelta(hours=hours)
+        alice.reserve("b", pairs_per_s=1, qubits=2, start=noon, end=end, id=id)
+    alice.cancel_window("gone")
+    sign_in(page, dashboard)
+    click_on(page, "a:b")
+    expect(page.locator("#focus")).to_contain_text("Coming days: 2 windows")
+    days = page.locator("#focus .day")
+    assert [day.locator("i").count() for day in days.all()] == [0, 0, 2, 1, 0, 0, 0]
+    one, two = (
+        days.nth(2).locator(f'i[title^="a/alice/{id}"]').bounding_box() for id in ("one", "two")
+    )
+    whole = days.nth(2).bounding_box()
+    assert (one["x"] - whole["x"]) / whole["width"] == pytest.approx(0.5, abs=0.05)
+    assert two["width"] == pytest.approx(2 * one["width"], rel=0.05) and two["y"] != one["y"]
+    click_on(page, "b:c")
+    expect(page.locator("#focus")).to_contain_text("Nothing is reserved.")

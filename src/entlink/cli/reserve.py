@@ -16,6 +16,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
 from entlink.cli.windows import show
 from entlink.client.errors import Refused
+from entlink.model.orders import Quote, Reason
 from entlink.monitor.meanings import meaning
 
 
@@ -49,17 +50,18 @@ def run(args: argparse.Namespace) -> int:
         try:
             window = client.reserve(args.peer, start=start, end=end, **terms)
         except Refused as refusal:
-            quote = refusal.quote
-            assert quote.reason
-            text = (
-                f"{refusal}\n  That is because {meaning(quote.reason, quote.cause, quote.limit)}."
-            )
-            Printer(as_json=args.json).say(
-                "refused", text, quote=quote, free_start=refusal.free_start
-            )
+            quote, printer = refusal.quote, Printer(as_json=args.json)
+            text = f"{refusal}\n  That is because {_why(quote)}."
+            printer.say("refused", text, quote=quote, free_start=refusal.free_start)
             return 1
     show([window], is_json=args.json)
     return int(bool(window.ended))
+
+
+def _why(quote: Quote) -> str:
+    if quote.reason is Reason.HOPELESS or quote.reason is None:
+        return "the link makes fewer pairs than that"
+    return meaning(quote.reason, quote.cause, quote.limit)
 
 
 def _time(text: str) -> datetime:

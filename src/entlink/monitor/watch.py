@@ -241,7 +241,7 @@ class Watcher:
         """It has a connection of its own, as a link that is down keeps the answer waiting."""
         ends = ends_of(link) if link in self._network.links else ()
         if not (node := next((end for end in ends if end in self._probes), None)):
-            raise NetworkError(f"no link {link} is watched")
+            return {"failure": f"no link {link} is watched"}
         question = partial(AsyncClient.windows, peer=min({*ends} - {node}))
         found = await ask(self._layout, node, lambda probe: probe.ask(question), self._timeout_s)
         return {"failure": found.why} if isinstance(found, NoAnswer) else {"windows": found}

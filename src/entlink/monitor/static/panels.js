@@ -97,10 +97,10 @@ export function linkPanel(link, detail, windows) {
       figure("Pairs", count(counters.pairs ?? 0)),
     ),
     quiet(silent.length ? "" : `Counted over the last ${since}`),
-    ...calendar(windows, calibration),
     measurements(detail.link.measured ?? {}, calibration),
     quiet(hardware.join(" · ")),
     quiet([link.a, link.b].map((end) => `${end.name} on ${hostOf(end)}`).join(" · ")),
+    ...calendar(windows, calibration),
   ];
 }
 
