@@ -64,7 +64,21 @@ def key_order(layout: Layout, node: str, peer: str, per_s: float) -> Iterator[ob
 def served_through(
     layout: Layout, record: Record, node: str, peer: str, faults: dict[str, Callable[[], object]]
 ) -> None:
-    """After each fault, the window is there and serves its orders beside the two rivals."""
+    """After each fault, the window is there and serves its orders beside the two rivals.
+
+    The flood has so great a weight that the same orders are not served without the window.
+    """
+
+    def beside_the_flood(window: str | None) -> Counter[str]:
+        own = Flow("probe", node, peer, FITTING, FITTING_PER_S, even=True, window=window)
+        flood = Flow("stranger", peer, node, TRICKLE, 100)
+        return Counter(fate.state for fate in side_by_side(layout, [own, flood], PHASE_S, 0)[0])
+
+    without = beside_the_flood(None)
+    holds = without["fulfilled"] < 0.8 * without.total()
+    record.observe(
+        "0.1 the run did some work", holds, f"beside the flood, with no window: {without}"
+    )
     with connected(layout, node) as client:
         window = reserve(client, peer, datetime.now(UTC), id="array")
     states: dict[str, Counter[str]] = {}
@@ -74,10 +88,7 @@ def served_through(
             with connected(layout, node) as client:
                 found = client.windows(window)
             record.observe("12.8 a window outlives faults", found == [window], (fault, found))
-            own = Flow("probe", node, peer, FITTING, FITTING_PER_S, even=True, window="array")
-            flood = Flow("stranger", peer, node, SENSING, 50)
-            fates, _ = side_by_side(layout, [own, flood], PHASE_S, skip_s=0)
-            states[fault] = Counter(fate.state for fate in fates)
+            states[fault] = beside_the_flood("array")
         record.observe("12.9 a window's orders are served", state_of_key() == "running", "the key")
     total = sum(states.values(), Counter())
     missed, risks = total.total() - total["fulfilled"], [MOST_MISSED] * total.total()
@@ -90,6 +101,7 @@ def through_faults(stage: Stage, node: str, peer: str) -> None:
         return lambda: (stage.replace_disks(disks, *others), time.sleep(4))
 
     stage.change("app", "add", "key")
+    stage.change("app", "add", "stranger", "--weight", "100")
     old = stage.copy_disk(peer)
     faults = {
         "a restart of both": after({}, node, peer),
@@ -120,6 +132,7 @@ def through_take_overs(stage: Stage) -> None:
     with closing(Site(out)) as site:
         site.create("b", ["probe", "stranger", "key"])
         comes_true(site.is_whole)
+        site.insist("app", "add", "stranger", "--weight", "100")
         site.hand_out_credentials()
         faults = {"the lead's take-over": lambda: lose("a"), "the follower's": lose_the_follower}
         served_through(Layout(out), stage.record, "b", "a", faults)
