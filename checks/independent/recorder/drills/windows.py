@@ -130,7 +130,7 @@ def through_take_overs(stage: Stage) -> None:
 
     (out := stage.logs.with_name("site")).mkdir()
     with closing(Site(out)) as site:
-        site.create("b", ["probe", "stranger", "key"])
+        site.create("b", ["probe", "stranger", "key"], success_prob=0.0001)
         comes_true(site.is_whole)
         site.insist("app", "add", "stranger", "--weight", "100")
         site.hand_out_credentials()

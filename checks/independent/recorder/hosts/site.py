@@ -59,8 +59,10 @@ class Site:
             self._ports[name] = f"{ports[n]}, {member.url.rpartition(':')[2]}"
         self._ups: dict[str, subprocess.Popen] = {}
 
-    def create(self, hubs: str, apps: list[str]) -> None:
-        rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
+    def create(self, hubs: str, apps: list[str], success_prob: float = 0.0003) -> None:
+        rows = (
+            f"{a},{b},20,20,10,100000,{success_prob},1,{ms}\n" for (a, _, b), ms in DECAY_MS.items()
+        )
         header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
         (self.out / "links.csv").write_text(header + "".join(rows))
         urls = [member.url for member in self.members.values()]
