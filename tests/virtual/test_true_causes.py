@@ -79,7 +79,8 @@ def test_groups_that_come_at_once_are_told_that_the_links_are_taken(count, seed,
     cluster, peers = star(2, seed=seed)
     cluster.confine(8, turn_ns=turn_us * 1000)
     cluster.run(1)
-    groups = [cluster.app("h").group(peers, group_terms(8, 60_000, 0.95)) for _ in range(count)]
+    terms = group_terms(8, 60_000 if count > 2 else 1500, 0.95)  # Two patient ones both get in.
+    groups = [cluster.app("h").group(peers, terms) for _ in range(count)]
     cluster.run(2)
     causes = {each.result.cause for each in groups if isinstance(each.result, Refused)}
     assert causes and causes <= {"queue", "qubits"}
