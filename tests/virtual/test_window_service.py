@@ -132,3 +132,19 @@ def test_a_flood_cannot_squeeze_an_earlier_stored_order_into_a_windows_time(rest
     cluster.run(20)
     orders = play(cluster, "sets", 24, apart_s=0.115)
     assert len(orders) - fulfilled(orders) <= 2 and str(stored.outcome) == "fulfilled"
+
+
+@pytest.mark.parametrize("terms", [key(2400, 20_000), Terms.standing(8, 0.9, 100, 150)], ids=str)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_an_order_that_fills_its_window_outlives_a_restart_and_the_window(terms, is_cancelled):
+    cluster = network()
+    desk = Desk(cluster, "b")
+    assert desk.reserve("w", 130, 8).windows
+    order = cluster.app("b").order("a", terms, window="w")
+    poisson(cluster, "a", "flood", *FLOODS["sets"], 20)
+    cluster.run(2)
+    assert not is_cancelled or desk.cancel("b/app/w")
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(19)
+    assert str(order.outcome) == "fulfilled"
+    audited(cluster)

@@ -198,12 +198,15 @@ def test_a_wrong_clock_shifts_a_window_and_never_deletes_it(days):
     assert desk.look_up(window.name) == [window] and answer(cluster, "b") == "fulfilled"
 
 
-def test_admitted_orders_go_first_if_a_jump_makes_a_window_overlap_them():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_admitted_orders_go_first_if_a_jump_makes_a_window_overlap_them(restarts):
     cluster = network()
     assert Desk(cluster).reserve("w", 120, 8, **TOMORROW).windows
     order = cluster.app("b", "key").order("a", key(2600, 20_000))
     cluster.run(1)
     cluster.nodes["a"].skews_ns.append(DAY_S * SECOND)
+    if restarts:
+        cluster.inject("rekey", "a", for_s=0.01)
     while not order.is_over:
         answer(cluster, "a", terms=key(20, 200))
         cluster.run(0.01)
@@ -289,3 +292,16 @@ def test_a_full_table_with_the_longest_names_is_copied_saved_and_recorded():
     cluster.run(5)
     assert listed(cluster, "b") == windows
     assert len(cluster.recorders[0].ask(queries.ListWindows()).rows) == MAX_WINDOWS
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_request_that_waits_outlives_neither_its_application_nor_its_link(node):
+    for gone in "app", "a:b":
+        cluster = network()
+        cluster.inject("disk_slow", other(node), for_s=0.5, value=400)
+        answers = Desk(cluster, node).secretary.reserve("w", 80, 8, 0, HOUR_S)
+        cluster.run(0.1)
+        cluster.reload(node, without=[gone])
+        cluster.run(4)
+        assert all(each.ended for each in listed(cluster, node))
+        assert not any(w.ended is None for k in answers for w in getattr(k, "windows", ()))

@@ -87,7 +87,9 @@ def restored(schedule: Schedule, job: Job, now: int) -> BookingLine:
         first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
     line.booked = min(line.booked, first)
-    if line.booked > 1 - sum(schedule.calendar.booked(job, now)):
+    if (
+        line.booked > 1 - schedule.bookings.booked - schedule.standing.part
+    ):  # It goes before windows.
         line.booked = min(line.booked, schedule.room_for(job, now))
     return line
 
