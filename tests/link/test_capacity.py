@@ -145,3 +145,22 @@ def test_the_idle_time_before_a_flood_does_not_make_its_orders_seem_cheap(idle_m
     capacity.spend(24 * MS, SECOND)
     hundred_orders_ns = capacity.wait_ns(100, SECOND) - capacity.wait_ns(0, SECOND)
     assert hundred_orders_ns > 180 * MS
+
+
+def test_a_burst_of_other_work_leaves_no_hole_one_gap_later():
+    """The orders of 1,200 flows take 8 ms each. Other work takes three cores for 0.7 s."""
+    capacity, begun = machine(), Counter()
+    due = [SECOND + flow * MS // 2 for flow in range(1200)]
+    for now in range(SECOND, 13 * SECOND, MS):
+        capacity.watch(now)
+        capacity.timer_ran(MACHINE.late_ns, 0.1)
+        capacity.spend(3 * MS * (7000 * MS < now < 7700 * MS), now)
+        while due[0] <= now:
+            capacity.ask(1, now)
+            heapreplace(due, now + max(capacity.pace(now)[0], 50 * MS))
+            if capacity.wait_ns(0, now) <= 0:
+                capacity.book(1, now)
+                capacity.begin()
+                capacity.spend(8 * MS, now)
+                begun[now // (SECOND // 2)] += 1
+    assert min(begun[half] for half in range(16, 26)) > 0.8 * begun[13] > 190

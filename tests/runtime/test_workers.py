@@ -170,7 +170,15 @@ def test_a_bad_number_or_node_changes_nothing(tmp_path, words, capsys):
 
 @pytest.mark.parametrize(
     ("links", "cpus", "wanted"),
-    [(31, 64, 1), (32, 64, 4), (100, 64, 8), (256, 64, 12), (256, 6, 3), (256, 1, 1)],
+    [
+        (31, 64, 1),
+        (32, 64, 4),
+        (100, 64, 8),
+        (200, 64, 12),
+        (256, 64, 16),
+        (256, 6, 3),
+        (256, 1, 1),
+    ],
 )
 def test_a_node_chooses_its_workers_from_its_links_and_cpus(monkeypatch, links, cpus, wanted):
     monkeypatch.setattr(linux, "cpu_quota", lambda: 64)

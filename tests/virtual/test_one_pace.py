@@ -10,6 +10,7 @@ from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.cpus import Cpus
 from entlink.link.capacity import Capacity
+from entlink.link.hardware.grants import Grants
 from entlink.link.lead.timing import Timings
 from entlink.model.time import US
 from entlink.node.api.ordering import Ordering
@@ -123,3 +124,17 @@ def test_a_calm_machine_keeps_no_accounts(monkeypatch):
     orders = offer(cluster, 50, 2, 4)
     cluster.run(4.3)
     assert share_fulfilled(orders) > 0.98 and not accounts
+
+
+def test_a_full_machine_s_fast_links_stay_warm(monkeypatch):
+    """A memory that goes cold must be emptied after each order, which wakes both ends."""
+    fast = [link(each.a, each.b, success_prob=4e-3, decay_ms=1300) for each in CHAIN]
+    cluster = Cluster(fast, APPS)
+    cluster.confine(2, turn_ns=250 * US)
+    offer(cluster, 600, 0, 1.5)
+    orders = offer(cluster, 600, 1.5, 1.5)
+    cluster.run(1.5)
+    emptied = count_calls(monkeypatch, Grants, "dropped")
+    cluster.run(1.7)
+    assert is_refused_for_cpu(orders) and len(emptied) < 0.3 * len(orders) * share_fulfilled(orders)
+    audited(cluster, unverified=["owed_orders_refused_for_cpu"])

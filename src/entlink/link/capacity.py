@@ -38,7 +38,7 @@ MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
-_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP = range(16, SHARED_CELLS)
+_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, SHARED_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
 _GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
@@ -67,7 +67,7 @@ class Capacity:
         self._guess_ns = aims.first_guess_ns / cores
         self._most_cost_ns = _MOST_COST_NS / aims.ends / min(cores, _FEW_CORES)
         if not cells[_COST]:
-            cells[_PRICE] = cells[_COST] = self._guess_ns
+            cells[_PLACE] = cells[_PRICE] = cells[_COST] = self._guess_ns
 
     @property
     def name(self) -> int:
@@ -92,7 +92,7 @@ class Capacity:
         if (calm_ns := now - cells[WATCHED_TO]) >= 0:
             faded = calm_ns / (calm_ns + _FORGETTING_NS) if cells[_NAME] else 1
             cells[_COST] += (self._guess_ns - cells[_COST]) * faded
-            cells[_PRICE] = cells[_COST] = min(cells[_COST], self._guess_ns)
+            cells[_PLACE] = cells[_PRICE] = cells[_COST] = min(cells[_COST], self._guess_ns)
             cells[_ALLOWED] += (self._aims.first_share - cells[_ALLOWED]) * faded
             cells[_CPU] = cells[_ORDERS] = cells[_SHARE] = cells[_RATE] = cells[_TIMERS] = 0
             cells[_LATE] = 0
@@ -138,7 +138,7 @@ class Capacity:
         cells[_GAPS] += (gaps - cells[_GAPS]) / 16
         if cells[_CALENDAR_TO] < now:
             cells[_CALENDAR_TO] = now
-        place_ns = cost_ns / _FULL_LOAD * (cells[_CALENDAR_TO] < now + WIDEST_GAP_NS)
+        place_ns = cells[_PLACE] / _FULL_LOAD * (cells[_CALENDAR_TO] < now + WIDEST_GAP_NS)
         cells[_CALENDAR_TO] += place_ns  # in one short step, as other nodes do it too
         excess_ns = self._excess_ns(now)
         lull_ends = now + max(_LULL_NS, _LULL_ORDERS * cost_ns)
@@ -231,5 +231,9 @@ class Capacity:
         due_ns = min(max(due_ns, least * cost_ns, US), self._most_cost_ns)
         span_ns = min(span_ns, _WINDOW_NS)
         cells[_COST] *= (change := (due_ns / cost_ns) ** (span_ns / (span_ns + _FOLLOWING_NS)))
+        # Places are for a gap from now, when a burst of other work will be over. To refuse a few
+        # orders then costs less than to leave the cores idle, so their length rises slowly.
+        rise_ns, ahead_ns = cells[_COST] - cells[_PLACE], max(self._excess_ns(now), 0)
+        cells[_PLACE] += min(rise_ns, rise_ns * span_ns / (span_ns + ahead_ns))
         if change < 1:  # The orders so far have booked too much.
             cells[_BOOKED_TO] = now + max(cells[_BOOKED_TO] - now, 0) * change

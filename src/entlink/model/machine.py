@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-SHARED_CELLS = 21
+SHARED_CELLS = 22
 
 
 class Machine(NamedTuple):

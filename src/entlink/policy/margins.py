@@ -135,11 +135,12 @@ def life_to_use(
     link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
 ) -> int:
     slow_ns = max(hand_over.slow_ns, MS)
-    least_ns, tested_ns = slow_filling_ns(source, at_once) + 16 * slow_ns, testable_ns(source)
+    filled_ns, tested_ns = slow_filling_ns(source, at_once), testable_ns(source)
     if worth == EASY:  # A calm link has time to let some pairs expire.
-        needed_ns = power_of_two(least_ns)
+        needed_ns = power_of_two(filled_ns + 16 * slow_ns)
     else:
         needed_ns = power_of_two(8 * filling(source, at_once)[0] + 40 * slow_ns)
+    least_ns = filled_ns + 5 * slow_ns  # of which a margin takes about half
     for warm_ns in tested_ns, link.decay_ms * MS * STALE_DECAYS * _BEFORE_STALE:
         if least_ns <= warm_ns < needed_ns and _warmth_helps(source, at_once, int(warm_ns)):
             needed_ns = int(warm_ns)  # A longer life would cost the warm memory.

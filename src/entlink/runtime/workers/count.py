@@ -9,7 +9,7 @@ from entlink.runtime import linux
 from entlink.runtime.config.network import Network
 from entlink.runtime.workers.ports import can_steer
 
-WORKERS_FROM_LINKS = {32: 4, 64: 8, 192: 12, 512: 16}
+WORKERS_FROM_LINKS = {32: 4, 64: 8, 192: 12, 256: 16}
 """A node with fewer links than any of these stays one process."""
 CPUS_PER_WORKER = 2
 """The node's stations and applications need about as much again."""
