@@ -70,6 +70,7 @@ static PyMethodDef functions[] = {
     METHOD("partition", partition, METH_VARARGS),
     METHOD("use_cipher", use_cipher, METH_VARARGS),
     METHOD("transmit_all", transmit_all, METH_FASTCALL),
+    METHOD("time_of_stamp", time_of_stamp, METH_VARARGS),
     METHOD("opens", opens, METH_FASTCALL),
     {0},
 };

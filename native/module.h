@@ -39,6 +39,7 @@ bool port_send(PyObject *port, PyObject *datagrams, Ns now);
 PyObject *partition(PyObject *module, PyObject *arguments);
 PyObject *use_cipher(PyObject *module, PyObject *arguments);
 PyObject *opens(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
+PyObject *time_of_stamp(PyObject *module, PyObject *arguments);
 PyObject *transmit_all(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
 Ns port_wake_at(PyObject *port);
 Ns reading(clockid_t clock);

@@ -4,6 +4,7 @@
 
 #include <arpa/inet.h>
 #include <errno.h>
+#include <stdlib.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 #include <time.h>
@@ -14,6 +15,15 @@
 /* A stamp that is younger than this needs no check for jumps of the wall clock. */
 #define BRIEF_WAIT_NS MS
 
+#define TOGETHER_NS 50000
+#define TRIES 5
+
+/* The wall clock is slewed and may jump. CLOCK_BOOTTIME is slewed with it and never jumps, so their
+ * difference shows a jump, and its ratio to `now_ns` the slew. */
+typedef struct {
+    Ns now, slewed, wall;
+} Clocks;
+
 typedef union {
     struct sockaddr_in v4;
     struct sockaddr_in6 v6;
@@ -23,7 +33,8 @@ typedef struct {
     PyObject_HEAD
     PyObject *receive;
     int fd;
-    Ns wake_at, clocks_at;
+    Ns wake_at;
+    Clocks empty;     /* All that waits in the socket arrived after this reading. */
     long long spared; /* So many more datagrams meet no injected fault, */
     Ns spared_until;  /* if they are sent before this. */
 } Port;
@@ -116,46 +127,70 @@ static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
     return none();
 }
 
-/* The subclass works out the arrival of a datagram that has waited, as the wall clock may jump. */
-static bool pass_on(Port *self, Batch *batch, int i, Ns *arrived_at, bool *has_clocks) {
-    struct timespec wall;
-    clock_gettime(CLOCK_REALTIME, &wall);
-    Ns stamp = stamp_of(batch, i), waited_ns = wall.tv_sec * SECOND + wall.tv_nsec - stamp;
-    if (waited_ns >= 0 && waited_ns < BRIEF_WAIT_NS) {
-        *arrived_at = now_ns() - waited_ns * 9 / 10; /* The wall clock may be slewed. */
-    } else {
-        if (!*has_clocks && !succeeded(PyObject_CallMethod((PyObject *)self, "_read_clocks", NULL)))
-            return false;
-        *has_clocks = true;
-        self->clocks_at = 0;
-        PyObject *time = PyObject_CallMethod((PyObject *)self, "_arrival", "L", (long long)stamp);
-        bool ok = time && read_time(time, arrived_at);
-        if (!succeeded(time) || !ok) return false;
+/* Again, if the process was interrupted between the readings. */
+static Clocks read_clocks(void) {
+    for (int tries = 1;; tries++) {
+        Clocks clocks = {.slewed = reading(CLOCK_BOOTTIME)};
+        clocks.wall = reading(CLOCK_REALTIME);
+        clocks.now = now_ns();
+        if (reading(CLOCK_BOOTTIME) - clocks.slewed < TOGETHER_NS || tries == TRIES) return clocks;
     }
-    PyObject *data = PyBytes_FromStringAndSize(batch->data[i], batch->messages[i].msg_len);
-    long long now = now_ns(), arrival = *arrived_at;
-    return data && succeeded(PyObject_CallFunction(self->receive, "NLL", data, now, arrival));
 }
 
-static bool tell_if_due(Port *self, const char *method, Ns now) {
-    return now < self->clocks_at || succeeded(PyObject_CallMethod((PyObject *)self, method, NULL));
+/* When, between two readings, the wall clock showed `stamp`. If it jumped meanwhile, and that leaves
+ * two answers, this is the later one. */
+static Ns time_of(Ns stamp, Clocks before, Clocks after) {
+    Ns span_ns = after.slewed - before.slewed, waited_ns = minus(after.wall, stamp);
+    Ns jump_ns = after.wall - before.wall - span_ns;
+    bool is_before_jump = waited_ns < 0 || (jump_ns > 0 && jump_ns <= waited_ns);
+    if (llabs(jump_ns) > 2 * TOGETHER_NS && is_before_jump) waited_ns = minus(waited_ns, jump_ns);
+    if (waited_ns <= 0) return after.now;
+    double part = (double)waited_ns / (double)most(span_ns, waited_ns);
+    return after.now - (Ns)((double)(after.now - before.now) * part);
+}
+
+PyObject *time_of_stamp(PyObject *Py_UNUSED(module), PyObject *args) {
+    long long stamp, a[3], b[3];
+    if (!PyArg_ParseTuple(args, "L(LLL)(LLL)", &stamp, a, a + 1, a + 2, b, b + 1, b + 2))
+        return NULL;
+    Clocks before = {a[0], a[1], a[2]}, after = {b[0], b[1], b[2]};
+    return PyLong_FromLongLong(time_of(stamp, before, after));
+}
+
+static Ns arrival_of(Port *self, Ns stamp, Clocks after) {
+    Ns waited_ns = minus(after.wall, stamp);
+    if (waited_ns < 0 || waited_ns >= BRIEF_WAIT_NS) return time_of(stamp, self->empty, after);
+    return after.now - waited_ns * 9 / 10; /* The wall clock may be slewed. */
+}
+
+static bool pass_on(Port *self, const Batch *batch, int i, PyObject *now, Ns arrived_at) {
+    PyObject *data = PyBytes_FromStringAndSize(batch->data[i], batch->messages[i].msg_len);
+    PyObject *at = data ? PyLong_FromLongLong(arrived_at) : NULL;
+    bool ok = at && succeeded(PyObject_CallFunctionObjArgs(self->receive, data, now, at, NULL));
+    Py_XDECREF(at);
+    Py_XDECREF(data);
+    return ok;
 }
 
 static PyObject *read_all(Port *self, PyObject *Py_UNUSED(nothing)) {
     Batch batch;
-    Ns began = now_ns(), arrived_at = 0;
-    if (!tell_if_due(self, "_read_clocks", began)) return NULL;
-    for (Ns now = now_ns(), total = 0;; now = now_ns()) {
+    Ns began = 0, arrived_at = 0;
+    for (int total = 0; total <= MAX_DATAGRAMS_PER_TURN || arrived_at <= began;) {
+        Clocks before = read_clocks();
         int count = read_batch(self, &batch);
-        if (count < 0) return NULL;
-        if (!count) return tell_if_due(self, "_note_empty", began) ? PyLong_FromLongLong(now) : NULL;
-        bool has_clocks = false;
-        for (int i = 0; i < count; i++)
-            if (!is_copy(&batch, i) && !pass_on(self, &batch, i, &arrived_at, &has_clocks))
-                return NULL;
-        if ((total += count) > MAX_DATAGRAMS_PER_TURN && arrived_at > began)
-            return PyLong_FromLongLong(arrived_at);
+        if (count <= 0) return count ? NULL : PyLong_FromLongLong((self->empty = before).now);
+        if (!total) began = before.now;
+        Clocks after = read_clocks();
+        PyObject *now = PyLong_FromLongLong(after.now);
+        for (int i = 0; now && i < count; i++) {
+            if (is_copy(&batch, i)) continue;
+            arrived_at = arrival_of(self, stamp_of(&batch, i), after);
+            if (!pass_on(self, &batch, i, now, arrived_at)) Py_CLEAR(now);
+        }
+        if (!succeeded(now)) return NULL;
+        total += count;
     }
+    return PyLong_FromLongLong(arrived_at);
 }
 
 /* From a route, whose first field is a numeric host and a port. Returns its size, or 0 on error. */
@@ -243,6 +278,7 @@ static int init(Port *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     if (self->receive) return PyErr_Format(PyExc_ValueError, "a port is made once"), -1;
     if (!PyArg_ParseTuple(args, "iO", &self->fd, &receive)) return -1;
     self->receive = Py_NewRef(receive);
+    self->empty = read_clocks();
     self->wake_at = self->spared = self->spared_until = NEVER;
     return 0;
 }
@@ -269,7 +305,6 @@ static PyMethodDef methods[] = {
 
 static PyMemberDef members[] = {
     {"wake_at", T_LONGLONG, offsetof(Port, wake_at), 0, NULL},
-    {"_clocks_at", T_LONGLONG, offsetof(Port, clocks_at), 0, NULL},
     {"_spared", T_LONGLONG, offsetof(Port, spared), 0, NULL},
     {"_spared_until", T_LONGLONG, offsetof(Port, spared_until), 0, NULL},
     {0},

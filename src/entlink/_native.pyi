@@ -20,6 +20,9 @@ def opens(key: bytes, datagram: bytes, /) -> bool: ...
 def transmit_all(channels: tuple[SealedStream, ...], now: int, out: list[Any], by: int, /) -> int:
     """Has each `transmit`. Returns the first of their `wake_at` and `by`."""
 
+def time_of_stamp(stamp: int, before: tuple[int, ...], after: tuple[int, ...], /) -> int:
+    """As a port dates a datagram, between two readings of `now_ns`, boot time and wall time."""
+
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
@@ -314,14 +317,10 @@ class BatchPort:
         Any bytes that it returns are sent to where that datagram came from.
         """
 
-    _clocks_at: int
-    """From then on, `read_all` begins with `_read_clocks()`, and ends with `_note_empty()`."""
-
     def read_all(self) -> int:
         """Pass each datagram to `receive`, with the time and that of its arrival.
 
-        It asks `_arrival(stamp)` about one that has waited. It returns a time up to which every
-        datagram has been received: now, except in a flood.
+        It returns a time up to which every datagram has been received: now, except in a flood.
         """
 
     def send(self, datagrams: list[Any], now: int, /) -> None:

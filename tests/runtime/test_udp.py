@@ -6,11 +6,11 @@ import time
 
 import pytest
 
+from entlink._native import time_of_stamp
 from entlink.model.time import MS, SECOND, US
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.io.stamps import ArrivalClock, time_of
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.name_book import NOWHERE
@@ -94,20 +94,15 @@ def test_the_time_of_arrival_is_right_when_the_wall_clock_is_slewed_or_jumps(
 ):
     def clocks(now):
         slewed = round(now * (1 + slew))
-        return ArrivalClock(
-            now, slewed, 1_800_000_000 * SECOND + slewed + jump_ns * (now > jumps_at)
-        )
+        return now, slewed, 1_800_000_000 * SECOND + slewed + jump_ns * (now > jumps_at)
 
-    arrived_at = time_of(clocks(5 * SECOND).wall, clocks(0), clocks(5 * SECOND + 30 * MS))
+    arrived_at = time_of_stamp(clocks(5 * SECOND)[2], clocks(0), clocks(5 * SECOND + 30 * MS))
     assert arrived_at == pytest.approx(5 * SECOND, abs=US)
 
 
-@pytest.mark.parametrize(("stamp", "expected"), [(0, 100), (10**19, 200)])
+@pytest.mark.parametrize(("stamp", "expected"), [(0, 100), (2**63 - 1, 200)])
 def test_a_senseless_stamp_gives_a_time_between_the_readings(stamp, expected):
-    assert (
-        time_of(stamp, ArrivalClock(100, 0, 10**18), ArrivalClock(200, 100, 10**18 + 100))
-        == expected
-    )
+    assert time_of_stamp(stamp, (100, 0, 10**18), (200, 100, 10**18 + 100)) == expected
 
 
 @pytest.mark.parametrize("host", [LOOPBACK, "::1"])

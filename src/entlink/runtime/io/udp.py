@@ -12,7 +12,6 @@ from entlink.runtime.config.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.impairment import Impairment
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.io.stamps import read_clocks, time_of
 from entlink.runtime.linux import now_ns
 from entlink.wire.datagram import Datagram
 
@@ -20,7 +19,6 @@ BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
 
 _SO_TIMESTAMP = 29
-_CLOCKS_EVERY_NS = SECOND
 _COMPLAINTS_EVERY_NS = 60 * SECOND
 
 log = logging.getLogger(__name__)
@@ -85,18 +83,6 @@ class StampedUdpPort(UdpPort):
         """`receive` takes a datagram, the time, and when the datagram arrived."""
         super().__init__(loop, address, receive)  # type: ignore[arg-type]
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
-        self._empty = self._latest = read_clocks()
-        """All that waits in the socket arrived after the first of these readings."""
-
-    def _read_clocks(self) -> None:
-        self._latest = read_clocks()
-
-    def _arrival(self, stamp: int) -> int:
-        """The clocks have been read since the datagram was."""
-        return time_of(stamp, self._empty, self._latest)
-
-    def _note_empty(self) -> None:
-        self._empty, self._clocks_at = self._latest, self._latest.now + _CLOCKS_EVERY_NS
 
     _drain = staticmethod(bool)  # type: ignore[assignment]
     """Waking the loop is enough, so the handler is a built-in that does nothing."""
