@@ -4,7 +4,7 @@ import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
-from entlink.lab.virtual.timing import Span, Timing
+from entlink.lab.virtual.timing import IDEAL, Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
 from tests.support.virtual import ONE_PAIR, audited, link, run_to_end
@@ -113,3 +113,15 @@ def test_a_first_burst_fails_no_more_than_it_was_told(hardware, timing, terms):
     admitted, failed, allowed = bursts([hardware], timing, terms, Habits(measure=1))
     assert admitted >= 30
     assert failed <= 2 * allowed + 5  # a burst's orders fail together
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+@pytest.mark.parametrize("delay_ms", [0, 2.5])
+def test_an_idle_link_times_its_messages_before_it_promises_brief_pairs(node, peer, delay_ms):
+    for life in range(4):
+        cluster = Cluster([link(decay_ms=40, success_prob=3e-4)], seed=life, timing=IDEAL)
+        cluster.run(3)
+        cluster.inject("delay", "*", for_s=2, value=delay_ms)
+        order = cluster.app(node).order(peer, Terms("keep", 2, 0.9, 200, together=True, hold_ms=2))
+        run_to_end(cluster, order)
+        assert (delay_ms and order.declined) or order.outcome.fulfilled

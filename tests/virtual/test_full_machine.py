@@ -185,7 +185,6 @@ def failures_and_stated(orders):
     return failures, sum(1 - order.chance for order in admitted)
 
 
-@pytest.mark.xfail(reason="a link sees only its own stalls", raises=AssertionError, strict=True)
 def test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen():
     links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)]
     orders = []

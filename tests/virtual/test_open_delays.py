@@ -56,7 +56,7 @@ def test_orders_are_admitted_if_their_pairs_last_long_enough_to_arrive(are_brief
     assert served(ONE_PAIR) > 0.9 * served(replace(ONE_PAIR, confidence=0.0))
 
 
-@fails_if("is_withheld", "a link learns of stalls only after they have cost orders")
+@pytest.mark.parametrize("is_withheld", [False, True])
 def test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives(is_withheld):
     for life in range(8 if is_withheld else 1):  # One life can be lucky.
         cluster, rng = Cluster(LINKS, seed=life), Random(life)

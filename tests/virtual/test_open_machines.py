@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
@@ -39,7 +41,7 @@ def test_a_hub_with_time_to_spare_serves_its_orders(is_withheld):
         assert share_fulfilled(orders_at_a_hub(life, 10 * is_withheld, 12)) > 0.9
 
 
-@fails_if("is_withheld", "stalls are rarer and longer than a link's samples show")
+@pytest.mark.parametrize("is_withheld", [False, True])
 def test_a_busy_hub_fails_as_few_orders_as_stated(is_withheld):
     lives = (orders_at_a_hub(life, 3 * is_withheld, 40) for life in range(8 if is_withheld else 1))
     assert_failures_as_stated([order for orders in lives for order in orders])

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.model.delays import Delay, Delays, coarse
+from entlink.model.delays import Delay, Delays, Stalls, coarse
 from entlink.model.orders import Terms
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.policy.admission import Admission
@@ -106,10 +106,13 @@ def test_packed_delays_come_back_nearly_as_they_were(seed):
     def like(default):
         if isinstance(default, Delay):
             return Delay(ns(), ns())
+        if isinstance(default, Stalls):
+            return Stalls(rng.random(), ns())
         return rng.random() < 0.5 if isinstance(default, bool) else ns()
 
     delays = Delays._make(map(like, Delays()))
-    packed, delays = pack(delays), delays._replace(opening=Delay(), closing=Delay())
+    packed = pack(delays)
+    delays = delays._replace(opening=Delay(), closing=Delay(), stalls=Stalls())
     for was, back in zip(delays, Reservation(packed, 25, 0).delays, strict=True):
         assert type(back) is type(was)
         assert back == (was if isinstance(was, bool) else pytest.approx(was, rel=0.06, abs=1))

@@ -10,7 +10,7 @@ from collections.abc import MutableSequence
 from typing import NamedTuple
 
 from entlink.model.delays import coarse
-from entlink.model.machine import SHARED_CELLS
+from entlink.model.machine import CAPACITY_CELLS
 from entlink.model.time import MS, SECOND, US
 
 
@@ -38,7 +38,7 @@ MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
-_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, SHARED_CELLS)
+_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, CAPACITY_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
 _GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3

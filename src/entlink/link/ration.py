@@ -57,7 +57,7 @@ class Ration:
             return own
         waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
         gap_ns, delay_ns = max(own.gap_ns, theirs.gap_ns), max(own.delay_ns, theirs.delay_ns)
-        return Strain(gap_ns, delay_ns, waits, was_late)
+        return Strain(gap_ns, delay_ns, waits, was_late, 0, max(own.stalls, theirs.stalls))
 
     def new_session(self) -> None:
         self.peer_says(CALM, self.calmed_at)
@@ -91,7 +91,7 @@ class Ration:
             self._gaps_ended = -1
             self._load.announce()
         is_calm = not (strain.delay_ns or strain.waits.slow_ns or strain.was_late)
-        self.theirs = CALM if is_calm else strain
+        self.theirs = CALM if is_calm and not strain.stalls.part else strain
         self._shares_machine = self._load.is_own_machine(strain.machine)
         if strain.gap_ns and self._last:  # That order's place in the peer's calendar is now known.
             self._began_at = self._began_at or now

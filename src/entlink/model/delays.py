@@ -14,6 +14,8 @@ MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
 SOUND_SYNC_NS = 2 * MS
 """A disk that is this quick is not to blame, even if all other steps are quicker."""
+STALL_NS = 4 * MS
+"""A shorter wait for a CPU is a part of the usual delays."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _STEPS = [0, *(int(STEP**power) for power in range(192))]
@@ -56,6 +58,19 @@ def pooled(own: Delay, machine_ns: int) -> Delay:
     `machine_ns` is how long one in ten waits there, or 0 if the machine is not full.
     """
     return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2, machine_ns)
+
+
+class Stalls(NamedTuple):
+    """For this part of the time a hand-over would wait for over `STALL_NS`, by so much more."""
+
+    part: float = 0
+    mean_ns: int = 0
+
+    def later_than(self, ns: float) -> float:
+        return self.part and self.part * math.exp(min(STALL_NS - ns, 0) / self.mean_ns)
+
+    def exceeded_by(self, chance: float) -> float:
+        return STALL_NS + self.mean_ns * math.log(self.part / chance) if self.part > chance else 0
 
 
 class Lag(NamedTuple):
@@ -103,6 +118,8 @@ class Delays(NamedTuple):
     opening: Delay = Delay()
     closing: Delay = Delay()
     """For a short stored order, all that comes before and after its pairs. No disk has these."""
+    stalls: Stalls = Stalls()
+    """Nor has one these."""
 
     @property
     def answer_ns(self) -> int:

@@ -3,7 +3,8 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-SHARED_CELLS = 22
+CAPACITY_CELLS, STALL_CELLS = 22, 8
+SHARED_CELLS = CAPACITY_CELLS + STALL_CELLS
 
 
 class Machine(NamedTuple):
@@ -11,7 +12,7 @@ class Machine(NamedTuple):
     """The node's share of it, up to one."""
     nodes: int
     cells: MutableSequence[float]
-    """The state of its nodes' shared capacity. An update that is overwritten does no harm."""
+    """The state of its nodes' capacity and stalls. An overwritten update does no harm."""
 
     @property
     def is_crowded(self) -> bool:

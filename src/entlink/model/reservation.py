@@ -13,7 +13,7 @@ from itertools import chain, repeat
 
 from msgspec import Struct
 
-from entlink.model.delays import Delay, Delays
+from entlink.model.delays import Delay, Delays, Stalls
 
 _STEPS_AN_OCTAVE = 6
 """Every `coarse` delay is one of these steps, and any other is within 6% of one."""
@@ -63,9 +63,9 @@ class Reservation(Struct, frozen=True, array_like=True):
 @lru_cache(maxsize=64)
 def pack(delays: Delays) -> bytes:
     """One byte for each number, without the zeros at the end. No restart spares a short order."""
-    delays = delays._replace(opening=Delay(), closing=Delay())
-    numbers = [n for each in delays for n in (each if isinstance(each, Delay) else [each])]
-    steps = [n and min(round(_STEPS_AN_OCTAVE * math.log2(n)) + 1, 255) for n in numbers]
+    delays = delays._replace(opening=Delay(), closing=Delay(), stalls=Stalls())
+    numbers = [n for each in delays for n in (each if isinstance(each, tuple) else [each])]
+    steps = [min(round(_STEPS_AN_OCTAVE * math.log2(n)) + 1, 255) if n else 0 for n in numbers]
     return bytes(steps).rstrip(b"\0")
 
 
@@ -74,8 +74,8 @@ def _unpack(packed: bytes) -> Delays:
     steps = chain(packed, repeat(0))
     numbers = (step and int(2 ** ((step - 1) / _STEPS_AN_OCTAVE)) for step in steps)
     return Delays._make(
-        Delay(next(numbers), next(numbers))
-        if isinstance(each, Delay)
+        type(each)(next(numbers), next(numbers))
+        if isinstance(each, tuple)
         else type(each)(next(numbers))
         for each in Delays()
     )

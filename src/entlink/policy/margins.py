@@ -7,7 +7,7 @@ The margin is where the two costs balance.
 import math
 from functools import lru_cache
 
-from entlink.model.delays import Delays, coarse
+from entlink.model.delays import Delays, Stalls, coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS
@@ -94,7 +94,10 @@ def margin(
     hand_over, (at_once, batch, grant) = HandOver(delays), portions(source, terms)
     mean_ns, slowing, near_end = _cost_of_margin(source, at_once, life_ns)
     slowing /= mean_ns + kept_ns(terms, delays) * at_once / link.qubits
-    margin_ns = hand_over.exceeded_by(max(slowing / near_end, 1 / at_once) / worth)
+    balance = max(slowing / near_end, 1 / at_once)
+    margin_ns = hand_over.exceeded_by(balance / worth)
+    if (stalled_ns := delays.stalls.exceeded_by(balance / worth)) > margin_ns:
+        margin_ns = max(margin_ns, min(stalled_ns, _safest(delays.stalls, source, terms, life_ns)))
     # Halves from under an earlier cut-off can be near their end, however long this one is.
     margin_ns = max(margin_ns, min(hand_over.exceeded_by(max(1 / worth, 1e-3)), life_ns / 50))
     if worth == EASY:  # Now and then a process stalls for far longer.
@@ -118,6 +121,26 @@ def margin(
     if delays.opening.usual_ns and spared_ns > hand_over.exceeded_by(_RISK_FOR_STALLS):
         margin_ns = min(margin_ns, spared_ns)  # A short order then needs no emptying of the memory.
     return margin_ns, near_end
+
+
+def lost_to_stalls(stalls: Stalls, source: Emitters, pairs: int, usable: int, life: int) -> float:
+    """The chance that a stall outlasts the oldest of so many fresh pairs, taken at three ages."""
+    mean_ns, variance, _ = filling(source, min(pairs + 1, source.qubits))
+    step_ns = math.sqrt(1.5 * variance)
+    ages = (min(mean_ns + n * step_ns, (0.82 + n / 6) * usable) for n in (-1, 0, 1))
+    return sum([stalls.later_than(min(life - age_ns, HANDOVER_LIMIT_NS)) for age_ns in ages]) / 3
+
+
+def _safest(stalls: Stalls, source: Emitters, terms: Terms, life_ns: int) -> int:
+    """The margin at which stalls and slow gathering together cost the order least."""
+    at_once, batch, _ = portions(source, terms)
+
+    def risk(margin_ns: int) -> float:
+        law = gathering(source, 0, at_once, life_ns - margin_ns, life_ns)
+        lost = lost_to_stalls(stalls, source, batch, life_ns - margin_ns, life_ns)
+        return lost + 2 * law.risk(terms.deadline_ns - terms.start_ns)
+
+    return min((life_ns // 16, life_ns // 8, life_ns // 5, life_ns // 3), key=risk)
 
 
 @lru_cache(maxsize=256)

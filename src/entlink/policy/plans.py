@@ -24,6 +24,7 @@ from entlink.policy.margins import (
     filling,
     kept_ns,
     life_to_use,
+    lost_to_stalls,
     margin,
     portions,
     slow_filling_ns,
@@ -54,7 +55,8 @@ BRIEF_HOLD_NS = 100 * MS
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
 _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
-_NEGLIGIBLE = 1e-4
+_NEGLIGIBLE, _STALLED = 1e-4, 2e-3
+"""Pairs wait for each other only while slow hand-overs, and stalls, cost so few of them."""
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -343,12 +345,14 @@ def _plan(
     spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
     margin_ns, near_end = margin(link, source, terms, delays, worth, life_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
-    spare_ns = life_ns - int(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs))
+    stalled_ns = (stalls := delays.stalls).exceeded_by(_STALLED)
+    spare_ns = life_ns - int(max(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs), stalled_ns))
     is_batched = worth > TIGHT or delays.is_cpu_short
     patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
     patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
     # A short order may have a narrow margin, within which a full memory always has an old pair.
-    fresh_ns = 0 if worth == EASY or delays.opening.usual_ns else usable_ns
+    is_fresh = worth == EASY or delays.opening.usual_ns or stalled_ns > margin_ns
+    fresh_ns = 0 if is_fresh else usable_ns
     grace_ns = delays.grace_ns
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
     if terms.use_within_ms and not rise:
@@ -378,6 +382,13 @@ def _plan(
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
+    if stalls.part:  # One stall can hold up several heralds.
+        # Most of the processes have just run, if the pairs are ready when the order comes.
+        ready = (1 - law.risk(0, 0, math.inf)) * (keeps_warm and worth > TIGHT)
+        miss += lost_to_stalls(stalls, source, batch, usable_ns, life_ns) * (1 - ready / 2)
+        miss += stalls.later_than(left_ns - law.left()[0])
+        stalls_met = terms.pairs / source.rate_beside(source.qubits / 2) / stalls.mean_ns
+        late += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1) / heralds
     return Plan(
         source,
         terms.pairs,

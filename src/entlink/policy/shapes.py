@@ -54,6 +54,10 @@ class _Shape:
             return True
         if new.grace_ns != old.grace_ns or new.is_cpu_short != old.is_cpu_short:
             return False
+        if new.stalls != old.stalls and (plan := self.plan) and plan.recipe:
+            was, risk = (each.stalls.later_than(plan.recipe.life_ns / 4) for each in (old, new))
+            if not was / 2 - _NOTABLE_MISS < risk < 1.3 * was + _NOTABLE_MISS:
+                return False
         hand_over_ns, other_ns = _hand_over_ns(new), _other_ns(new)
         overstay_ns = new.overstay.slow_ns
         if (

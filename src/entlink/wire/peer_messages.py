@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from entlink.hardware.device import Occupied, Stream
-from entlink.model.delays import Delay, Lag
+from entlink.model.delays import Delay, Lag, Stalls
 from entlink.model.orders import Limits, Quote, Reason, Terms
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
@@ -229,6 +229,7 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """Whether its timers have lately run late, which swells the delays that it measures."""
     machine: int = 0
     """Names the capacity that the sender shares. A peer that shares it too knows that pace."""
+    stalls: Stalls = Stalls()
 
 
 # To the lead

@@ -15,6 +15,7 @@ from entlink.model.delays import (
     Delays,
     Lag,
     RoundTrips,
+    Stalls,
     coarse,
     one_way,
     pooled,
@@ -28,11 +29,13 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Request, Retime
 from entlink.wire.records import Ticket
 
-_QUICK, _NONE = Lag(), Delay()
+_QUICK, _NONE, _NO_STALLS = Lag(), Delay(), Stalls()
 _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _SURVEY_NS = 24 * MS
 """Probes replace all of a channel's samples in this time."""
+_FLEETING = 14
+"""Pairs with less spare fidelity times milliseconds of decay last under about 20 ms."""
 _SHORT_CUT_NS, _SURELY_ALIVE_NS = 100 * MS, 250 * MS
 _WAITS_PER_SYNC = 8
 _TIMED_BY_SYNCS = 24
@@ -110,23 +113,27 @@ class Timings:
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
-        if is_stalling := with_stalls and strain.waits.slow_ns:
+        is_stalling = with_stalls and strain.waits.slow_ns
+        if is_stalling and not strain.stalls.part:  # Else the plan allows for them.
             herald = slower(herald, strain.waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         taking, overstay = slower(own.taking, far.taking), slower(own.overstay, far.overstay)
-        steps = herald, taking, overstay
         if full_ns := strain.delay_ns:
-            steps = pooled(herald, full_ns), pooled(taking, full_ns), pooled(overstay, 2 * full_ns)
+            herald, taking = pooled(herald, full_ns), pooled(taking, full_ns)
+            overstay = pooled(overstay, 2 * full_ns)
         delays = Delays(
-            *steps,
+            herald,
+            taking,
+            overstay,
             coarse(peer_ns),
             _NONE if has_ticket else self.sync,
             queueing_ns,
             self._grace_ns,
             bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
+            stalls=strain.stalls if with_stalls else _NO_STALLS,
         )
         if (terms := ticket.terms).mode == "measure":
             return self._when_measured(delays, ticket)
@@ -139,25 +146,33 @@ class Timings:
     def are_in_doubt(self, request: Request, now: int) -> bool:
         """Whether messages may have turned slow or stopped unseen. If so, they are timed again."""
         (peer, station, _), terms = self._end.channels, request.ticket.terms
-        in_doubt = peer.may_be_slow or station.may_be_slow
+        in_doubt, link = peer.may_be_slow or station.may_be_slow, self._end.calibration
         # An order needs their answers anyway, and a group's quotes must keep in step with its legs.
         if request.holder is None and terms.round is None:
             in_doubt |= now - min(peer.heard_at, station.heard_at) > _SURELY_ALIVE_NS
-        if (silent_ns := now - station.silent_since) > _SPELL_NS and silent_ns < _SHORT_CUT_NS:
+        if _SPELL_NS < (silent_ns := now - station.silent_since) < _SHORT_CUT_NS:
             # The cut may be over, which the station would show only at its next repeat.
             in_doubt |= 8 * station.usual_rtt_ns < terms.deadline_ns < 4 * silent_ns
         if terms.periods and (terms.start_ms is None or terms.start_ns > SECOND):
-            in_doubt |= self._is_surveying(min(peer.heard_at, station.heard_at), now)
+            in_doubt |= self._is_surveying(_SURVEY_NS, now)
+        elif 0 < (link.fidelity - terms.min_fidelity) * link.decay_ms < _FLEETING:
+            has_time = terms.deadline_ns > 4 * _SURVEY_NS and terms.start_ms is None
+            in_doubt |= has_time and terms.mode == "keep" and self._is_surveying(1, now)
         if in_doubt:
             peer.probe()
             station.probe()
         return in_doubt
 
-    def _is_surveying(self, heard_at: int, now: int) -> bool:
-        """A standing order's share is promised for long, so an idle link first times its trips."""
+    def _is_surveying(self, for_ns: int, now: int) -> bool:
+        """An idle link first times its trips, if much rests on them, and longer if one is late."""
+        peer, station, _ = self._end.channels
+        trip_ns = max(peer.usual_rtt_ns, station.usual_rtt_ns)
         if now - max(self._end.herald_delays.at, self._survey_ends) > MEMORY_NS:
+            self._survey_ends = now + for_ns
+        is_waiting = min(peer.heard_at, station.heard_at) < self._survey_ends
+        if is_waiting and now - self._survey_ends > 2 * trip_ns:
             self._survey_ends = now + _SURVEY_NS
-        return heard_at < self._survey_ends
+        return is_waiting
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
@@ -244,6 +259,8 @@ class Timings:
 def doubt_delays(end: End, now: int) -> None:
     """Orders are refused for their delays, so none will show that heralds or syncs are quicker."""
     end.herald_delays.doubt(now)
+    end.host.load.review_stalls(now)
+    end.ration.order_came()
     log, syncs = end.host.log, end.host.load.syncs
     if log.is_writing or log.trouble:
         return  # A sync that waited for this one would make every save seem slower.

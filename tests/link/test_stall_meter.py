@@ -1,0 +1,44 @@
+"""A machine's stalls, as its nodes' timers show them."""
+
+from random import Random
+
+import pytest
+
+from entlink.link.stalls import StallMeter
+from entlink.model.delays import STALL_NS
+from entlink.model.machine import SHARED_CELLS, Machine
+from entlink.model.time import MS, SECOND
+
+
+def meters_of(nodes):
+    machine = Machine(1, nodes, [0.0] * SHARED_CELLS)
+    return [StallMeter(machine) for _ in range(nodes)]
+
+
+def run(meters, random, since, for_s, part, mean_ns):
+    """One of the nodes has a timer every 2 ms. Returns the time at the end."""
+    for now in range(since, since + for_s * SECOND, 2 * MS):
+        late_ns = STALL_NS + random.expovariate(1 / mean_ns) if random.random() < part else 0
+        meter = random.choice(meters)
+        meter.timer_ran(int(late_ns), SECOND, now)
+        if now % (100 * MS) == 0:
+            for each in meters[:3]:
+                each.review(now)
+    return now + 2 * MS
+
+
+@pytest.mark.parametrize(("part", "mean_ms"), [(0.02, 3), (0.02, 20), (0.05, 10)])
+def test_it_finds_how_often_and_how_long_they_are_and_soon_forgets_a_spell(part, mean_ms):
+    for seed in range(3):
+        meters, random = meters_of(40), Random(seed)
+        now = run(meters, random, SECOND, 20, part, mean_ms * MS)
+        assert meters[0].stalls.part == pytest.approx(1 - (1 - part) ** 4, rel=0.5)
+        assert meters[0].stalls.mean_ns == pytest.approx(mean_ms * MS, rel=0.5)
+        run(meters, random, now, 2, 0, MS)
+        assert not meters[0].stalls.part
+
+
+def test_one_nodes_stalls_are_not_its_machines():
+    meters = meters_of(40)
+    now = run(meters[-1:], Random(1), SECOND, 5, 0.3, 10 * MS)
+    assert not meters[0].review(now)
