@@ -50,6 +50,7 @@ from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Route
 
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
+_TWICE = Pace.TWICE
 _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
 
@@ -168,7 +169,7 @@ class End(metaclass=Slotted):
             station.Abandoned: lambda abandoned, _: self.grants.abandoned(abandoned.halves),
             station.Counted: self.fences.counted,
             device.Sample: self.readout.sample,
-            device.Sampled: lambda sampled, _: self.hardware.station.send(sampled, Pace.TWICE),
+            device.Sampled: lambda sampled, _: self.hardware.station.send(sampled, _TWICE),
             device.Kept: self.heralds.kept,
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
@@ -255,7 +256,7 @@ class End(metaclass=Slotted):
     def settle(self, now: int) -> int:
         """Finish this end's turn, before its channels transmit. Returns when to call again."""
         alarms = self.alarms
-        if alarms and min(alarms.values()) <= now:
+        if (due_at := min(alarms.values()) if alarms else NEVER) <= now:
             alarms.ring(now)
             if self.unnoted:
                 self.note_herald()
@@ -264,9 +265,11 @@ class End(metaclass=Slotted):
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)
+        elif due_at > now and not self.grants.needs_the_time:
+            return due_at
         if self.grants.needs_the_time:
             self.grants.follow_turns(None, now)
-        return min(alarms.values()) if alarms else NEVER
+        return min(alarms.values(), default=NEVER)
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""
@@ -352,7 +355,7 @@ class End(metaclass=Slotted):
         self.watch.forget(order.name)
         self.want_arm(order.record.opened, now)
         if order.side == records.REQUESTER and not self.leads:
-            self.peer.send(peer.Shared(order.name), Pace.TWICE)
+            self.peer.send(peer.Shared(order.name), _TWICE)
         if order.is_flat:
             self.applications.shared(order, now)
         else:
@@ -428,9 +431,7 @@ class End(metaclass=Slotted):
         if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
             self._unnoted_delays.append(delay_ns)
         if queued := self.grants.queue.get(herald.stamp):
-            if (
-                not queued.order.is_shared
-            ):  # The other end has armed it, which is as good as its word.
+            if not queued.order.is_shared:  # The other end's arm is as good as its word.
                 self.share(queued.order, now)
             self.heralds.keep(herald, queued.order.terms, queued.slot.recipe, now)
         else:

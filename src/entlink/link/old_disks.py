@@ -35,8 +35,8 @@ class OldDisks:
 
     def keep_house(self) -> None:
         """Call only after this end has caught up."""
-        records = (order.record for order in self._replica.book.open.values())
-        if self._totals and not any(record.both_ends_restarted for record in records):
+        orders = self._replica.book.open.values()
+        if self._totals and not any(order.record.both_ends_restarted for order in orders):
             self._totals.clear()
 
     def review_failure(self, order: LinkOrder, now: int) -> None:

@@ -200,7 +200,8 @@ class ClientConnection(metaclass=Slotted):
 
         The rate goes by when lines were sent, as a pause or a cut delivers many at once.
         """
-        *lines, self._partial = (self._partial + data).split(b"\n")
+        lines = (self._partial + data).split(b"\n")
+        self._partial = lines.pop()
         for line in lines:
             if self._paid_until < self._sent_at:
                 self._paid_until = self._sent_at

@@ -32,8 +32,6 @@ class NodeLinks(metaclass=Slotted):
         """`ChannelSet` describes the two functions."""
         self.stirred: dict[ServedLink, None] = {}
         """The links that may have something to send."""
-        self.wake_at: dict[ServedLink, int] = {}
-        """When each link's next alarm rings."""
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
         self.budget = host.load.budget
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)

@@ -46,7 +46,7 @@ class Output(msgspec.Struct):
     """These are for devices. They go ahead of the other datagrams."""
     writes: list[tuple[int, bytes]]
     datagrams: list[Datagram]
-    closes: list[int]
+    closes: tuple[int, ...] = ()
     job: Job | None = None
     """Run this on any thread. Then call `did_chore` if it is a `Chore`, and otherwise `synced`."""
     more: bool = False
@@ -71,6 +71,9 @@ class Node(metaclass=Slotted):
         self._host.skips_sets = self._host.pauses = config.starts_moving
         self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
         self._recording, self._audience = self._links.recording, self._host.audience
+        self._stirred, self._parked = self._links.stirred, self._links.parking.orders
+        self._outbox, self._strangers, self._lags = clients.outbox, clients.strangers, clients.lags
+        self._alarms_at: dict[ServedLink, int] = {}  # the next of each link that has any
         self.channels = self._links.channels
         self.datagram_received = self.channels.receive
         """It returns any answer for the sender. `Replaced` means that this node must stop."""
@@ -111,7 +114,7 @@ class Node(metaclass=Slotted):
         return known.app if known else ""
 
     def advance(self, now: int) -> Output:
-        links, line, outbox = self._links, self._line, self._clients.outbox
+        line, outbox, stirred = self._line, self._outbox, self._stirred
         if self._heralded:
             if outbox:
                 return self._hand_over(now)
@@ -119,35 +122,41 @@ class Node(metaclass=Slotted):
         if now >= self._timers_at:
             self._run_timers(now)
         if line.unarmed or line.flows or line.has_run_long:
-            for name in line.step(len(links.stirred), now):
-                links.use(name)
+            for name in line.step(len(stirred), now):
+                self._links.use(name)
             if line.has_run_long:  # Stamped with `now`, its probes would show the step as a delay.
-                return Output([], [], [], [], more=True)
+                return Output([], [], [], more=True)
         line.is_taken = False
-        output, stirred = Output([], [], [], []), links.stirred
+        output, alarms_at = Output([], [], []), self._alarms_at
         while stirred or outbox:
-            while stirred:
-                link = stirred.popitem()[0]
-                try:
-                    if links.parking.orders:
-                        links.parking.resume(link.end, now)
-                    links.wake_at[link] = link.end.settle(now)
-                except DiskError as error:
-                    self._fall_out_of_step(link, error, now)
-            if outbox:
+            if not stirred:
                 self._take_lines(output, now)
+                continue
+            link = stirred.popitem()[0]
+            try:
+                if self._parked:
+                    self._links.parking.resume(link.end, now)
+                if (at := link.end.settle(now)) < NEVER:
+                    alarms_at[link] = at
+                elif link in alarms_at:
+                    del alarms_at[link]
+            except DiskError as error:
+                self._fall_out_of_step(link, error, now)
         self.channels.transmit(now, output.commands, output.datagrams)
         if now >= (wake_at := self._log.due_at(now)):
             wake_at = self._use_the_disk(output, now)
         if self._processor.channel:
             wake_at = min(wake_at, self._processor.transmit(output.commands, now))
-        own = (
-            self._clients.wake_at,
+        for at in alarms_at.values():
+            wake_at = at if at < wake_at else wake_at
+        clients = self._clients if self._strangers else self._lags
+        wake_at = min(
+            wake_at,
+            clients.wake_at,
             self._rounds.wake_at,
             self.load.probe_at,
             self._audience.wake_at,
         )
-        wake_at = min(wake_at, *own, *links.wake_at.values())
         self._timers_at = wake_at if wake_at < self._housekeeping_at else self._housekeeping_at
         self._timers_set_at = now
         if line.unarmed or line.flows:
@@ -162,11 +171,11 @@ class Node(metaclass=Slotted):
         log, had_trouble = self._log, self._log.trouble
         is_news = log.end_sync(error, now, disk_ns)
         for link in self._syncing if error is None else ():
-            if self._links.use(link.end.link) is link:
-                try:
-                    link.steps.synced(now)
-                except DiskError as unreadable:
-                    self._fall_out_of_step(link, unreadable, now)
+            self._stirred[link] = None
+            try:
+                link.steps.synced(now)
+            except DiskError as unreadable:
+                self._fall_out_of_step(link, unreadable, now)
         if log.trouble != had_trouble:
             self._links.tell_condition(self._links, now)
         elif is_news:
@@ -286,18 +295,12 @@ class Node(metaclass=Slotted):
 
     def _is_quiet(self) -> bool:
         """Whether no hand-over is likely to suffer from a long step."""
-        wake_at = self._links.wake_at
-        for link in [*wake_at]:
-            end = link.end
-            if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
-                return False
-            if wake_at[link] == NEVER:
-                del wake_at[link]  # It stays idle until it is next stirred.
-        return not self._line.flows
+        ends = (link.end for link in self._links)
+        return not (self._line.flows or any(e.qubits.by_pair or e.grants.is_armed for e in ends))
 
     def _hand_over(self, now: int) -> Output:
         """Pairs decay, so their lines wait for nothing else."""
-        output = Output([], [], [], [], more=True)
+        output = Output([], [], [], (), None, True)
         self._take_lines(output, now)
         return output
 
@@ -309,12 +312,11 @@ class Node(metaclass=Slotted):
             self._fall_out_of_step(link, error, now)
 
     def _take_lines(self, output: Output, now: int) -> None:
-        clients = self._clients
-        while clients.outbox:
-            connection, events = clients.outbox.popitem()
+        while self._outbox:
+            connection, events = self._outbox.popitem()
             output.writes.append((connection.number, _encode_lines(events)))
-            if connection.closed and connection.number in clients.connections:
-                output.closes.append(connection.number)
+            if connection.closed and connection.number in self._clients.connections:
+                output.closes += (connection.number,)
                 self._hang_up(connection, now)
 
     def _use_the_disk(self, output: Output, now: int) -> int:
@@ -333,9 +335,11 @@ class Node(metaclass=Slotted):
         return log.due_at(now)
 
     def _tell_of_sync(self, links: Iterable[str]) -> None:
-        self._syncing = [link for name in links if (link := self._links.get(name))]
-        for link in self._syncing:
-            link.end.replica.begin_sync()
+        self._syncing = []
+        for name in links:
+            if link := self._links.get(name):
+                self._syncing.append(link)
+                link.end.replica.begin_sync()
 
     def next_job(self, now: int) -> Job | None:
         """Begin a checkpoint, or go on with one."""
@@ -357,7 +361,7 @@ class Node(metaclass=Slotted):
         links.budget.timer_ran(late_ns, now)
         if now >= self._rounds.wake_at:
             self._rounds.advance(now)
-        for link, wake_at in links.wake_at.items():
+        for link, wake_at in self._alarms_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
         if now >= self._housekeeping_at:

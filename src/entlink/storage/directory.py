@@ -94,6 +94,7 @@ class RealFile(metaclass=Slotted):
         self._fd = _open_private(path)
         self._opened = os.fstat(self._fd)
         self._least_size = self._opened.st_size
+        self._identity = self._opened.st_dev, self._opened.st_ino
         folder.open_files.add(self)
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
@@ -111,10 +112,11 @@ class RealFile(metaclass=Slotted):
 
     def begin(self, put: Put, writer: Writer) -> bool:
         """Have the writer do that job, if it can get a thread. Give its status to `end`."""
+        (device, inode), extra_ns = self._identity, self._folder.extra_flush_ns()
         return writer.start(
-            *(self._fd, self._path, self._opened.st_dev, self._opened.st_ino, self._least_size),
-            *(put.offset, put.data, self._folder.extra_flush_ns(), self._synced_path, put.reach),
-        )
+            self._fd, self._path, device, inode, self._least_size,
+            put.offset, put.data, extra_ns, self._synced_path, put.reach,
+        )  # fmt: skip
 
     def end(self, put: Put, status: int) -> DiskError | None:
         if status > 0:

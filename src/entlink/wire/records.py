@@ -512,7 +512,8 @@ class Covered(Struct, frozen=True, array_like=True, tag=112):
     """Both ends restarted just before this time, so both disks may have been old."""
 
     def marked(self, ms: int) -> "Covered":
-        return Covered(*(ms if time == NEVER else time for time in astuple(self)))
+        times = astuple(self)
+        return Covered(*(ms if at == NEVER else at for at in times)) if NEVER in times else self
 
 
 class Marks(Struct, frozen=True, array_like=True, tag=21):

@@ -28,6 +28,7 @@ _LAST_REQUEST_NS = 2 * MS
 _OVERDUE_NS = MS
 """A hold is overdue this much later still. A hand-over and a release usually take less."""
 _LATE_NS = 3 * MS
+_DRIFTED = 1 + 2 * MAX_DRIFT
 _LEAST_UNKEPT_NS = 10 * MS
 """Without a `Keep`, halves must outlast their hold by this much, as the node may run late."""
 
@@ -90,7 +91,7 @@ class Hold(Struct, eq=False):
 
 
 def hold_ns_of(terms: Terms) -> int:
-    return int(terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+    return int(terms.hold_ns * _DRIFTED) + _LAST_REQUEST_NS
 
 
 def kept_until(herald: Herald, terms: Terms) -> int:
@@ -196,13 +197,17 @@ class Qubits:
         for hold in self.by_pair.values():
             hold.is_orphaned, self._alarms[self.reclaim, hold] = True, now
 
+    def release_whole(self, app: str, pairs: list[str], now: int) -> bool:
+        """Returns False, and does nothing, unless those are just the pairs of one hold."""
+        hold = self.by_pair.get(pairs[0])
+        if not (hold and hold.sent_to and hold.order.app == app and pairs == [*hold.halves]):
+            return False
+        self._commands.release(self._forget_all(hold, now), by_application=True)
+        return True
+
     def release(self, app: str, pairs: list[str], now: int) -> None:
-        hold = self.by_pair.get(pairs[0]) if pairs else None
-        if hold and hold.sent_to and hold.order.app == app and pairs == [*hold.halves]:
-            halves = self._forget_all(hold, now)
-        else:
-            halves = self.forget(app, pairs, now)
-        if halves:
+        is_done = not pairs or self.release_whole(app, pairs, now)
+        if not is_done and (halves := self.forget(app, pairs, now)):
             self._commands.release(halves, by_application=True)
 
     def forget(self, app: str, pairs: Iterable[str], now: int) -> list[int]:

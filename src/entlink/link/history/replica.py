@@ -343,7 +343,7 @@ class Replica:
     def end_sync(self) -> None:
         own, received = self._own, self._received
         if own.here != own.syncing or received.here != received.syncing:
-            awaited = self._awaits_own_disk
+            awaited = own.awaited > own.here or received.awaited > received.here
             own.here, received.here = own.syncing, received.syncing
             if (wanted := self._wanted) and own.here >= wanted[0] and received.here >= wanted[1]:
                 awaited, self._wanted = True, None
@@ -382,10 +382,6 @@ class Replica:
                     self.unsafe_verdicts = {name: self.unsafe_verdicts[name] for name in syncing}
                 return stamp, fact
         return None
-
-    @property
-    def _awaits_own_disk(self) -> bool:
-        return self._own.awaited > self._own.here or self._received.awaited > self._received.here
 
     def _keep_safe_verdict(self, name: str) -> None:
         if name not in self.unsafe_verdicts:

@@ -133,7 +133,8 @@ class Coverage:
 
     def keep_house(self, now: int) -> bool:
         """Returns whether the link may have something to send."""
-        self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
+        if self._news:
+            self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
         is_busy = self._replica.facts != self._marked_facts
         is_due = is_busy or now - self._marked_at >= IDLE_MARK_NS
         if self._is_sure_alone(now) and (is_due or self.unsafe):

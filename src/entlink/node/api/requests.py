@@ -165,9 +165,14 @@ class Requests:
         return not has_verdict and all(ack.through <= order.cursor.through for ack in acks)
 
     def _release(self, connection: ClientConnection, request: client.Release, now: int) -> None:
-        for name in _links_of(request.pairs):
+        """Nearly always they are all that is left of one herald's pairs."""
+        app, pairs = connection.app, request.pairs
+        link = self._links.use(pairs[0].partition("/")[0]) if pairs else None
+        if link and link.end.qubits.release_whole(app, pairs, now):
+            return
+        for name in _links_of(pairs):
             if link := self._links.use(name):
-                link.end.qubits.release(connection.app, request.pairs, now)
+                link.end.qubits.release(app, pairs, now)
 
     def _choose(self, connection: ClientConnection, request: client.Choose, now: int) -> None:
         if link := self._links.to(request.peer):
@@ -472,9 +477,6 @@ def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder
 
 
 def _links_of(pairs: list[str]) -> Iterable[str]:
-    """If the least ID and the greatest begin with one link's name, so do all between them."""
-    if pairs and max(pairs).startswith((link := min(pairs).partition("/")[0]) + "/"):
-        return (link,)
     return dict.fromkeys([pair.partition("/")[0] for pair in pairs])
 
 

@@ -44,9 +44,10 @@ class OwedReports:
         book = self._end.book
         self._pulses.begin_round()
         self._review_offered()
-        for order in [order for order in book.open.values() if order.record.notes.expired]:
-            is_waived = order.record.notes.waived >> order.side & 1
-            if not is_waived and self._has_had_its_chance(order, now):
+        for order in list(book.open.values()):
+            notes = order.record.notes
+            is_due = notes.expired and not notes.waived >> order.side & 1
+            if is_due and self._has_had_its_chance(order, now):
                 self._waive(order, now)
         self._rounds += 1
         asked, self._asked = self._asked, {}
@@ -166,11 +167,11 @@ class OwedReports:
         elif asked and not asked[0].connection.closed:
             self._asked[untold, who] = asked
             return
-        records = untold.by_client.get(who, {})
-        share = max(_ORDERS_OF_ALL_CLIENTS // (len(self._clients.connections) or 1), _FEWEST_ORDERS)
-        has_many = untold.size(who) >= min(share, ASK_AFTER_ORDERS)
-        unread = sorted(untold.unread - self._offered) if connection and untold.unread else ()
-        unoffered = [opened for owner, opened in unread if owner == who]
+        records, size, unoffered = untold.by_client.get(who, {}), untold.size(who), []
+        share = _ORDERS_OF_ALL_CLIENTS // (len(self._clients.connections) or 1)
+        has_many = size >= ASK_AFTER_ORDERS or (size >= share and size >= _FEWEST_ORDERS)
+        if connection and untold.unread:
+            unoffered = [at for owner, at in sorted(untold.unread - self._offered) if owner == who]
         is_due = unoffered or has_many or self._rounds % ASK_AFTER_ROUNDS == 0
         if not (records and is_due):
             return

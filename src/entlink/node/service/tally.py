@@ -81,6 +81,7 @@ class Tally:
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
         self._listed: Recent[str, Refusal] = Recent(_REMEMBERED_AS_LISTED)
         self.waits, self._node_waits = WaitHistogram(), node_waits
+        self._oldest_at = NEVER  # Nothing that it remembers is older.
         self._overloaded_at = -NEVER
         self._acknowledged_when_late: tuple[int, ...] = ()
         self._spell: _Spell | None = None
@@ -160,6 +161,7 @@ class Tally:
             ticket.terms, answer, connection.client, refused_at, submitted, ticket.app_id
         )
         self._refusals[flow].put(ticket.name, refusal, now)
+        self._oldest_at = min(self._oldest_at, now)
         if not is_counted:
             self._totals.refused(self._link, flow, ticket, quote, now)
             self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
@@ -208,6 +210,7 @@ class Tally:
                 ticket, record.holder.client, record.submitted or 0
             ):  # counted
                 noted = NotedSetback(ticket, record.chance, now, None)
+                self._oldest_at = min(self._oldest_at, now)
                 self._note((app, "failed", verdict.reason, None), noted)
                 if not verdict.refused and verdict.reason is not Reason.CANCELLED:
                     is_luck = ticket.terms.round is not None and verdict.reason in _BAD_LUCK
@@ -219,7 +222,10 @@ class Tally:
             self._node_waits.add(wait_ns)
 
     def forget_before(self, at: int) -> None:
-        self._held_back = {each: to for each, to in self._held_back.items() if not each.closed}
+        if self._held_back:
+            self._held_back = {each: to for each, to in self._held_back.items() if not each.closed}
+        if at <= self._oldest_at:
+            return
         for flow, refusals in list(self._refusals.items()):
             refusals.forget_before(at)
             if refusals.is_empty:
@@ -228,6 +234,8 @@ class Tally:
         for series in self.setbacks.values():
             while series.recent and series.recent[0].at < at:
                 series.recent.popleft()
+        if not (self._refusals or any(series.recent for series in self.setbacks.values())):
+            self._oldest_at = NEVER if self._listed.is_empty else at
 
     def _note(self, kind: Kind, noted: NotedSetback) -> None:
         series = self.setbacks.get(kind)

@@ -239,7 +239,7 @@ class Worker(Node):
                 homed = self._homed.get(number)
                 output.writes.append((number, homed.sift(data, now) if homed else data))
         if output.closes:
-            output.closes = [number for number in output.closes if number >= 0]
+            output.closes = tuple(number for number in output.closes if number >= 0)
             for number in output.closes:
                 self._forget(number)
         return output

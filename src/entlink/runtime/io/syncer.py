@@ -7,7 +7,6 @@ import os
 from collections.abc import Callable
 from functools import partial
 from select import EPOLLET, EPOLLIN
-from typing import cast
 
 from entlink._native import Writer
 from entlink.runtime.io.loop import Loop
@@ -35,7 +34,7 @@ class Syncer:
         self._synced, self._did_chore = synced, did_chore
         self._thread = SideThread(loop, "syncs", self._end_job)
         self._behind_chore: Job | None = None
-        self._put: Put | None = None
+        self._put: tuple[Put, RealFile] | None = None
         self._writer = Writer(ended := os.eventfd(0, os.EFD_CLOEXEC))
         loop.watch(ended, self._end_put, EPOLLIN | EPOLLET)  # which saves reading it
 
@@ -45,8 +44,12 @@ class Syncer:
 
     def start(self, job: Job) -> bool:
         """Returns False if no thread could start, so that it has done the job itself."""
-        if type(job) is Put and cast(RealFile, job.file).begin(job, self._writer):
-            self._put = job
+        if (
+            type(job) is Put
+            and type(file := job.file) is RealFile
+            and file.begin(job, self._writer)
+        ):
+            self._put = job, file
         elif self._thread.is_busy:
             self._behind_chore = job
         elif self._thread.get_thread():
@@ -61,9 +64,9 @@ class Syncer:
         self._end_put(0, waits=True) if self._put else self._thread.finish()
 
     def _end_put(self, _events: int, waits: bool = False) -> None:
-        if (put := self._put) and (ended := self._writer.take(waits)):
-            self._put = None
-            self._synced(cast(RealFile, put.file).end(put, ended[0]), now_ns(), ended[1])
+        if self._put and (ended := self._writer.take(waits)):
+            (put, file), self._put = self._put, None
+            self._synced(file.end(put, ended[0]), now_ns(), ended[1])
 
     def _end_job(self, ended: _Ended, now: int) -> None:
         was_chore, error, took_ns = ended
