@@ -47,6 +47,9 @@ The table counts a window's sensing orders, in 40% of the link, beside a key ord
 | Keep the qubits from slow holds even while the window is unused | holds of 500 ms | first order: 0 of 20 | 20 of 20 |
 
 Beside a flood and a standing order, named starts or single pairs, 164 to 166 of 166 were fulfilled.
+Those cases shaped the rule, so it was then tried on 60 random links, with random windows, orders and floods. Of 10,429 orders that fitted by the audit's rule, 7 were lost. The worst two runs lost 2 of 103 and 2 of 155, on links of 50 pairs a second.
+
+A window does not protect its orders from a machine that is short of CPU. On a link that is dim for a while it keeps its part, and not its rate.
 
 **An unused window** of 40% or 65% cost sensing orders at most 0.1% at loads of 0.5, 1 and 2, over three runs of 60 s each. A flood of brief key orders lost 1.6% and 4.4% while only one of its orders was excused at a time, as the link paused between them. With two it loses nothing.
 
@@ -54,6 +57,8 @@ Beside a flood and a standing order, named starts or single pairs, 164 to 166 of
 On a link with no windows, they cost a stored order about 35 bytecodes of 30,000.
 
 **Found on the way.** The forecast charged an order for single pairs with the whole of a long hold, even past the order's own end. Beside 3 qubits that were held for a minute, 600 pairs were forecast 12 s where they take 4.
+
+A booking that was restored counted windows against its part. After a jump of the clock and a restart it then missed its deadline, where admitted orders must go first. It now counts only other orders.
 
 ## One rule of sharing
 
