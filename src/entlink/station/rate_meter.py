@@ -10,8 +10,6 @@ EVIDENCE = 13
 EVIDENCE_OF_RECOVERY = 9
 """Less, as a refusing link attempts less, and a return to the calibration is to be expected."""
 PAIRS_A_READING = 20
-_CALM_READINGS = 3
-"""Readings are most of a stream's cost. One in so many still shows half the rate in 400 pairs."""
 TICK_NS = 100 * MS
 """Readings fall on these ticks, so that a process's links share a wake-up."""
 LOWEST_RATE = 1e-3
@@ -43,9 +41,8 @@ class RateMeter:
         self._multiples: tuple[float, ...] = _LOWER
         self._suspected: dict[int, Counts] = {}  # for each multiple, since when
 
-    def next_reading(self, now: int, *, is_storing: bool) -> int:
-        is_calm = not is_storing and self.rate == 1
-        return now - now % TICK_NS + self._every_ns * (_CALM_READINGS if is_calm else 1)
+    def next_reading(self, now: int) -> int:
+        return now - now % TICK_NS + self._every_ns
 
     def assume(self, rate: float, so_far: Counts) -> None:
         """An earlier run of the station found this."""

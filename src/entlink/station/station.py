@@ -191,7 +191,7 @@ class Station:
         if not (self._queue or optics.counting or meter.rate < 1):
             self._read_meter_at = NEVER
         elif is_due or self._read_meter_at == NEVER:
-            self._read_meter_at = meter.next_reading(now, is_storing=bool(self._queue))
+            self._read_meter_at = meter.next_reading(now)
         health = self._health
         if health is None or (health.lit, health.rate, health.toll) != (
             optics.lit,
