@@ -69,6 +69,19 @@ def test_nothing_is_refused_for_cpu_three_tenths_of_a_second_after_an_overload(k
     audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_a_machine_s_quiet_nodes_hear_from_their_peers_that_an_overload_is_over(seed):
+    cluster = full("machine", seed)
+    offer(cluster, 1200, 0, 1.5)
+    offer(cluster, 20, 1.5, 0.3)
+    loads = [process.node.load for process in cluster.nodes.values()]
+    cluster.run(1.5)
+    assert all(load.strain.gap_ns for load in loads)
+    cluster.run_until(lambda: not all(load.strain.gap_ns for load in loads), within_s=0.27)
+    cluster.run(0.03)
+    assert not any(load.strain.gap_ns for load in loads)
+
+
 @EVERY_KIND
 def test_few_orders_reach_a_full_node_only_to_be_refused(kind, monkeypatch):
     cluster = full(kind)

@@ -67,7 +67,10 @@ class Ration:
     def tell(self) -> None:
         """Long waits and an end of trouble are worth a datagram. All else waits for an order."""
         told, strain = self._told, self._for_peer()
-        if strain.waits != told.waits or _calms(told, strain) or told.delay_ns > strain.delay_ns:
+        # A quiet node of the same machine would be slow to see by itself that the gap has ended.
+        has_ended = self._shares_machine and 0 <= self._gaps_ended != self._load.gaps_ended
+        is_over = has_ended or _calms(told, strain) or told.delay_ns > strain.delay_ns
+        if is_over or strain.waits != told.waits:
             self._send(Pace.TWICE)
         if self._load.calmed_at > self.calmed_at:
             self._calm(self._load.calmed_at)
@@ -93,6 +96,8 @@ class Ration:
         is_calm = not (strain.delay_ns or strain.waits.slow_ns or strain.was_late)
         self.theirs = CALM if is_calm and not strain.stalls.part else strain
         self._shares_machine = self._load.is_own_machine(strain.machine)
+        if self._shares_machine:
+            self._load.follow_pace(now)
         if strain.gap_ns and self._last:  # That order's place in the peer's calendar is now known.
             self._began_at = self._began_at or now
             self._take_turn(*self._last, max(strain.gap_ns, self._load.strain.gap_ns))
