@@ -148,7 +148,7 @@ def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s
 )
 @pytest.mark.timeout(0)
 def test_no_single_run_shuts_a_tenth_of_its_orders_out():
-    """One life in four does."""
+    """One life in six does."""
     for seed in range(150):
         assert share_shut_out(modest_and_flood(LINKS[0], 70, seed=seed)[0]) < 0.1
 
