@@ -1,11 +1,12 @@
 """How long the operator's commands take on a large network, and what they disturb.
 
-    unshare -rn python -m benchmarks.control_plane NODES [--etcd] [--all-run] [--browser]
+    unshare -rn python -m benchmarks.control_plane NODES [STEP ...] [--etcd] [--all-run]
 
 The network has 3 links and 8 applications a node, TLS, and a host for each 64 nodes. The hosts are
 addresses on loopback, so it needs a network namespace of its own. With `--etcd`, etcd has its
 default limits, and asks for a user.
 
+The steps are `watch`, `browse` (with Chromium), `edit` and `rotate`, and by default all are taken.
 Two hosts run during the edits, or with `--all-run` every one. Stored orders keep going over a link
 between them, whose own nodes are edited. Each line has the time that a command took, the files
 that it wrote in the first folder, and the running parts that have reloaded.
@@ -116,14 +117,13 @@ def orders_on(layout: Layout, link: str) -> Iterator[None]:
                 except Refused:
                     outcomes["refused"] += 1
                     continue
-                other = pool.submit(lambda: release(receiver.receive(timeout_s=10)))
-                outcomes[release(order)] += 1
+                other = pool.submit(lambda: release(receiver, receiver.receive(timeout_s=10)))
+                outcomes[release(requester, order)] += 1
                 other.result()
 
-    def release(order) -> str:
+    def release(client: Client, order) -> str:
         for pairs in order:
-            for pair in pairs:
-                pair.release()
+            client.release(pairs)
         return order.outcome().state
 
     with ThreadPoolExecutor(1) as thread:
@@ -206,8 +206,19 @@ def main(args: argparse.Namespace, stack: ExitStack) -> None:
     options += [f"--app=app{number}" for number in range(8)]
     bench.step("init", "init", work / "links.csv", "--hosts", ",".join(hosts), *options)
     bench.step("export --all", "export", "--all", work / "hosts")
-    watch(bench, "all down", in_browser=args.browser)
+    if "watch" in args.steps and not args.all_run:
+        watch(bench, "all down", in_browser="browse" in args.steps)
+    if "edit" in args.steps or args.all_run:
+        run_hosts(bench, args, hosts, stack)
+    for phase in ("prepare", "switch", "retire") if "rotate" in args.steps else ():
+        bench.step(f"rotate {phase}", "rotate", phase)
+        if phase == "prepare":
+            bench.step("export --all", "export", "--all", work / "hosts")
+            bench.step("app add meanwhile", "app", "add", "other", links[0].a)
 
+
+def run_hosts(bench: Bench, args: argparse.Namespace, hosts: list[str], stack: ExitStack) -> None:
+    work = bench.work
     network = load_network(bench.first)
     stack.callback(recall.forget, network)
     homes = {name: node.host for name, node in network.nodes.items()}
@@ -223,20 +234,16 @@ def main(args: argparse.Namespace, stack: ExitStack) -> None:
         for supervisor in bench.running.values():
             supervisor.wait_ready(600)
     time.sleep(10)
-    if args.all_run:
-        watch(bench, "all running", in_browser=args.browser)
-    with orders_on(bench.first, link):
-        bench.edit("app add", "app", "add", "new", lead, follower)
-        bench.edit("link add", "link", "add", work / "new.csv")
-        bench.edit("link remove", "link", "remove", new)
-        bench.edit("app remove", "app", "remove", "new")
+    if args.all_run and "watch" in args.steps:
+        watch(bench, "all running", in_browser="browse" in args.steps)
+    if "edit" in args.steps:
+        with orders_on(bench.first, link):
+            bench.edit("app add", "app", "add", "new", lead, follower)
+            bench.edit("link add", "link", "add", work / "new.csv")
+            bench.edit("link remove", "link", "remove", new)
+            bench.edit("app remove", "app", "remove", "new")
     while bench.running:
         bench.running.popitem()[1].close()
-    for phase in ("prepare", "switch", "retire"):
-        bench.step(f"rotate {phase}", "rotate", phase)
-        if phase == "prepare":
-            bench.step("export --all", "export", "--all", work / "hosts")
-            bench.step("app add meanwhile", "app", "add", "new", lead)
 
 
 if __name__ == "__main__":
@@ -244,7 +251,8 @@ if __name__ == "__main__":
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("nodes", type=int)
-    for flag in ("--etcd", "--all-run", "--browser"):
+    parser.add_argument("steps", nargs="*", default=["watch", "browse", "edit", "rotate"])
+    for flag in ("--etcd", "--all-run"):
         parser.add_argument(flag, action="store_true")
     with ExitStack() as stack:
         main(parser.parse_args(), stack)
