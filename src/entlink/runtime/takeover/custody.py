@@ -34,6 +34,8 @@ class Custody:
         self._has_news = self._is_in_doubt = False
         self._noting = Lock()
         self._secrets_stamps: dict[Path, int] = {}
+        self._seen: dict[str, tuple[int, bytes | None]] = {}
+        self._marks: dict[str, bytes] = {}
         if data := self._memory.read():  # An earlier warden of this supervisor has died.
             self.version = Version.parse(data, "the supervisor's version")
             signal_supervisor(control.RELOAD)
@@ -138,21 +140,28 @@ class Custody:
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
 
     def _check_secrets(self) -> None:
+        """It reads only those whose file, or whose marks in the version, have changed."""
         layout, network, keys = self._layout, self.version.network, []
-        held = network.parts_held_by(self._host)
+        held, entry = network.parts_held_by(self._host), network.hosts.get(self._host)
         paths = layout.hosts_key, *map(layout.secrets, held)
-        self._secrets_stamps = {path: files.stamp(path) for path in paths}
+        self._secrets_stamps = stamps = {path: files.stamp(path) for path in paths}
         with suppress(NetworkError):
             keys = hosts_keys.read_keys(layout)
-        keyrings = readable_keyrings(layout, held)
-        needs = secret_marks.needed(network, dict.fromkeys(held, Keyring()) | keyrings)
-        marks, entry = secret_marks.of(needs), network.hosts.get(self._host)
-        self.secrets = secret_marks.fingerprint(marks, held, keys)
-        if entry and len(entry.secrets) == secret_marks.FORMER_DIGITS:
+        is_former = entry is not None and len(entry.secrets) == secret_marks.FORMER_DIGITS
+        seen = {at: (stamps[layout.secrets(at)], network.secret_marks.get(at)) for at in held}
+        news = held if is_former else upkeep.differing(self._seen, seen)
+        keyrings = readable_keyrings(layout, seen.keys() & news)
+        needs = {at: keyrings.get(at, Keyring()) for at in news if at in seen}
+        self._seen = {at: seen[at] for at in held if at in keyrings or at not in needs}
+        self._marks |= secret_marks.of(needs := secret_marks.needed(network, needs))
+        self._marks = {part: self._marks[part] for part in held}
+        self.secrets = secret_marks.fingerprint(self._marks, held, keys)
+        if is_former:
             self.secrets = secret_marks.former_fingerprint(network, needs, keys)
-        lacks = {} if self._has_all_secrets else secret_marks.lacking(network, marks)
-        self.lacks, lacks = [*lacks], {part: lacks[part] for part in lacks.keys() & keyrings}
-        self.awaits = secret_marks.first_awaited(network, needs, lacks) if lacks else {}
+        lacks = {} if self._has_all_secrets else secret_marks.lacking(network, self._marks)
+        self.lacks, fresh = [*lacks], {part: lacks[part] for part in lacks.keys() & keyrings}
+        self.awaits = {at: self.awaits[at] for at in (self.awaits.keys() & lacks) - needs.keys()}
+        self.awaits |= secret_marks.first_awaited(network, needs, fresh) if fresh else {}
 
 
 def _was_made_in(life: bytes, hold: Path) -> bool:
