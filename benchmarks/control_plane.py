@@ -55,9 +55,9 @@ class Bench:
     def host(self, name: str) -> Layout:
         return Layout(self.work / "hosts" / name)
 
-    def step(self, title: str, *words: object) -> None:
+    def step(self, title: str, *words: object, at: Layout | None = None) -> None:
         reloads, began_ns, began_s = self._reloads(), time.time_ns(), time.monotonic()
-        command = [*ENTLINK, *map(str, words), "-d", str(self.first.directory)]
+        command = [*ENTLINK, *map(str, words), "-d", str((at or self.first).directory)]
         done = subprocess.run(command, capture_output=True, text=True)
         took_s = time.monotonic() - began_s
         paths = (Path(at, n) for at, _, names in os.walk(self.first.directory) for n in names)
@@ -76,10 +76,10 @@ class Bench:
         """With the export that brings it to the running hosts, and without etcd their reload."""
         self.step(title, *words)
         if len(self.running) == 2:
-            for host, supervisor in self.running.items():
+            for host in self.running:
                 self.step("  export of a running host", "export", host, self.host(host).directory)
                 if not self.first.versions():
-                    supervisor.reload()
+                    self.step("  its reload", "reload", at=self.host(host))
 
     def _reloads(self) -> int:
         logs = (log for host in self.running for log in self.host(host).logs.iterdir())
