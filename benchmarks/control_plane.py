@@ -58,14 +58,16 @@ class Bench:
     def step(self, title: str, *words: object, at: Layout | None = None) -> None:
         reloads, began_ns, began_s = self._reloads(), time.time_ns(), time.monotonic()
         command = [*ENTLINK, *map(str, words), "-d", str((at or self.first).directory)]
+        cpu_s = sum(os.times()[2:4])
         done = subprocess.run(command, capture_output=True, text=True)
-        took_s = time.monotonic() - began_s
+        took_s, cpu_s = time.monotonic() - began_s, sum(os.times()[2:4]) - cpu_s
         paths = (Path(at, n) for at, _, names in os.walk(self.first.directory) for n in names)
         written = sum(path.stat().st_mtime_ns >= began_ns for path in paths)
         time.sleep(SETTLE_S * bool(self.running))
         said = done.stdout.partition("\n")[0] if title.startswith("status") else ""
         print(
-            f"{title:26} {took_s:5.1f} s {written:7} files {self._reloads() - reloads:5} reloads "
+            f"{title:26} {took_s:5.1f} s {cpu_s:5.1f} s of CPU {written:7} files "
+            f"{self._reloads() - reloads:5} reloads "
             f"{len(done.stderr.splitlines()):3} lines of progress  {said[:70]}",
             flush=True,
         )

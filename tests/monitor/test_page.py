@@ -190,6 +190,21 @@ def test_a_metro_stays_readable_and_text_stays_text(dashboard, page):
     assert page.locator("#map text").count() > labels
 
 
+def test_a_country_that_is_down_draws_few_links_but_all_of_the_chosen_node(dashboard, page):
+    links = metro(random.Random(1), 3000, multiplexed=True)
+    names = sorted({end for link in links for end in (link.a, link.b)})
+    answer = dashboard.json("api/network")
+    answer["overview"]["nodes"] = [{"name": name, "state": "down"} for name in names]
+    answer["overview"]["links"] = [{"name": link.name, "state": "down"} for link in links]
+    page.route("**/api/network", lambda route: route.fulfill(json=answer))
+    sign_in(page, dashboard)
+    page.evaluate(f"location.hash = '{(node := names[0])}'")
+    own = [link for link in links if node in (link.a, link.b)]
+    expect(page.locator(f'#map line[data-name*="{node}"]')).to_have_count(len(own))
+    expect(page.locator("#map line")).to_have_count(1500)
+    expect(page.locator("#map circle")).to_have_count(3000)
+
+
 def test_hundreds_of_running_nodes_are_drawn_with_their_faults(dashboard, page):
     """The nodes run on virtual time, and the dashboard's own code answers from their reports."""
     cluster = Cluster(links := metro(random.Random(1), 200, multiplexed=True))
