@@ -31,7 +31,7 @@ from threading import Event
 from urllib.error import HTTPError
 from urllib.request import urlopen
 
-from entlink import Client, Refused
+from entlink import Client, Refused, Unanswered
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.lab.scenario.blocks import metro
 from entlink.model.names import ends_of, link_name
@@ -116,8 +116,8 @@ def orders_on(layout: Layout, link: str) -> Iterator[None]:
             while not is_over.wait(0.01):
                 try:
                     order = requester.create_keep(follower, "app0", **terms)
-                except Refused:
-                    outcomes["refused"] += 1
+                except (Refused, Unanswered) as error:
+                    outcomes[type(error).__name__.lower()] += 1
                     continue
                 other = pool.submit(lambda: release(receiver, receiver.receive(timeout_s=10)))
                 outcomes[release(requester, order)] += 1
