@@ -99,6 +99,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What a key stream costs on a slow link](key-streams.md)
 - [A compact heap in huge pages](compact-heap.md)
 - [Sharing a node's pages again](shared-pages.md)
+- [Making every process cheaper at once](reading-ahead.md)
 - [Starting and supervising 400 processes](processes.md)
 - [Which CPU runs which process](cpu-affinity.md)
 - [Waking the simulator only to send](lazy-simulator.md)

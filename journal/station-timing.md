@@ -40,7 +40,7 @@ starved machine ([the step's size](lazy-simulator.md#a-heralds-lateness)). A sec
 
 The kernel stamps each datagram, and nature acts as of that stamp. The stamp is on the wall clock,
 which may jump. At first one that seemed over 1 ms old was ignored, but a late process could then reset a
-half whose `Keep` had come in time. So `runtime/io/stamps.py` detects jumps. The channel keeps the time of reading:
+half whose `Keep` had come in time. So the port detects jumps. The channel keeps the time of reading:
 the bounds on the link's clock, on which fidelity rests, never depend on a stamp.
 
 It has a price. With `recvmsg`, stations took 0.111 cores against 0.104, which is 1.3% of the service,
