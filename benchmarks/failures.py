@@ -62,7 +62,8 @@ ORDERS_PER_LINK_S, HUB_ORDERS_PER_S = 2.2, 100
 CLIENTS_A_PROCESS = 1000
 PATIENCE_S = 30
 TERMS = {"pairs": 3, "min_fidelity": 0.9, "deadline_ms": 100, "hold_ms": 5}
-_tasks = set()
+NEAR_S = 0.3
+_tasks, _lost_at_s = set(), {}
 
 # Applications
 
@@ -85,7 +86,12 @@ async def connect(layout, node, app):
             while True:
                 spawn(read(client, await client.receive()))
 
-    client = await entlink.AsyncClient(layout.credential(node, app), timeout_s=60).connect()
+    def note(event):
+        if isinstance(event, entlink.client.events.Disconnected):
+            _lost_at_s[node] = time.monotonic()
+
+    client = entlink.AsyncClient(layout.credential(node, app), timeout_s=60, on_event=note)
+    await client.connect()
     await client.accept(f"*/{app}")
     spawn(receive())
     return client
@@ -102,7 +108,11 @@ async def place(clients, app, node, peer):
         return placed_s, time.monotonic(), "unanswered"
     answered_s = time.monotonic()
     await read(clients[node], order)
-    return placed_s, answered_s, (await order.outcome()).state
+    if (state := (await order.outcome()).state) == "failed":  # Some do, as their chances say.
+        await asyncio.sleep(NEAR_S)
+        if any(_lost_at_s.get(end, 0) > placed_s - NEAR_S for end in (node, peer)):
+            state = "failed near a restart"
+    return placed_s, answered_s, state
 
 
 def offer_load(layout, app, per_s, stop_file):
@@ -281,7 +291,7 @@ async def restart(stage):
     await asyncio.to_thread(subprocess.run, words, check=True, stdout=subprocess.DEVNULL)
     print(f"all {len(stage.network.nodes)} nodes restarted in {time.monotonic() - since_s:.0f} s")
     await asyncio.sleep(since_s + stage.args.restart_s - time.monotonic())
-    stage.note("meanwhile (aim: none failed, and 99.5% of two minutes' orders)", since_s)
+    stage.note("meanwhile (aim: none failed for it, and 99.5% of two minutes' orders)", since_s)
 
 
 async def lose(stage, count, number):
