@@ -41,24 +41,19 @@ async def sense(client: entlink.AsyncClient, order: Order, phase: float) -> Read
 async def place(
     client: entlink.AsyncClient, far: entlink.Credential, period_ms: float, periods: int
 ) -> Order:
-    while True:
-        try:
-            order = await client.create_standing(
-                far.node,
-                far.app,
-                pairs=8,
-                min_fidelity=0.9,
-                period_ms=period_ms,
-                periods=periods,
-                use_within_ms=SENSE_MS,
-            )
-        except entlink.Refused as refusal:
-            if refusal.quote.retry_after_ms is None:
-                raise
-            await asyncio.sleep(refusal.quote.retry_after_ms / 1000)
-        else:
-            print(f"admitted: at least {order.chance:.1%} of the periods will be served")
-            return order
+    order = await client.create_standing(
+        far.node,
+        far.app,
+        pairs=8,
+        min_fidelity=0.9,
+        period_ms=period_ms,
+        periods=periods,
+        use_within_ms=SENSE_MS,
+        deadline_ms=1.01 * periods * period_ms + 60_000,
+        wait=True,
+    )
+    print(f"admitted: at least {order.chance:.1%} of the periods will be served")
+    return order
 
 
 async def main(near_credential: str, far_credential: str, period_ms: float, periods: int) -> None:

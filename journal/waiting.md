@@ -38,3 +38,17 @@ The 48 legs of one booking make the nodes seem slow, and the links then plan all
 On links that stay idle this understates it: a stated 0.98 is a true 0.9999. A group with a round's chance below about 0.03 is refused at 20 s, although idle links would serve it.
 
 A modest application beside such groups had 459 of 584 orders fulfilled, against 542 alone, and 396 beside a loop of one-second groups that obeys the retry times.
+
+## On real processes
+
+These are drills of the independent check, on three cores of a machine that was running other work. The link makes 200 pairs a second.
+
+| Drill | Result |
+|---|---|
+| 200 sets and 20 groups wait at once | All were fulfilled, in 13 s. |
+| Eight sets a second in a window of 40%, beside a week-long key order and a flood of weight 100 | 1,320 of 1,320 were fulfilled: with no fault, and after a restart of both ends, a lost disk, an old disk, and a take-over of each end. Without the window 29 to 57% were. |
+| A flood beside an unused window of 40% | It got 1,746 orders, and 1,718 without the window. Luck alone moves that by about 1%. |
+| 1,000 windows on a link | Its median answer took 0.93 and 1.12 times as long in two runs, against another link's. |
+
+The first version of the window's drill had floods of equal weight, and showed nothing: sharing alone served every order of so modest an application. It now runs that control itself.
+Ordering without `wait` costs the library one more call, or 0.6 µs.

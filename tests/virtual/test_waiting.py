@@ -73,6 +73,14 @@ def test_an_order_of_any_kind_waits_for_a_node(terms, down, id):
     audited(cluster)
 
 
+@pytest.mark.xfail(reason="the first try uses the ID up", raises=AssertionError, strict=True)
+def test_an_order_with_its_own_id_waits_for_a_disk_that_stalls_as_it_is_admitted():
+    cluster = Cluster([link()], seed=3)
+    cluster.run(1)
+    cluster.inject("disk_slow", "b", for_s=1.5, value=1500)
+    assert finish(cluster, [cluster.app("a").wait("b", PATIENT, "own")]) == {"fulfilled": 1}
+
+
 def test_a_try_that_both_nodes_lose_is_made_again():
     cluster = Cluster([link()], seed=3)
     cluster.run(1)
