@@ -53,7 +53,7 @@ class Timings:
         self.short_orders = ShortOrders()
         self._end = end
         self._follower = FollowerTiming()
-        self._heard_at = self._survey_ends = -NEVER
+        self._heard_at = self._surveyed_from = self._survey_ends = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
         self._refused: set[tuple[str, str]] = set()  # the applications for the next probe
         self._grace_ns = self._retime_at = 0
@@ -164,15 +164,14 @@ class Timings:
         return in_doubt
 
     def _is_surveying(self, for_ns: int, now: int) -> bool:
-        """An idle link first times its trips, if much rests on them, and longer if one is late."""
+        """An idle link first times its trips, if much rests on them. A late answer prolongs it."""
         peer, station, _ = self._end.channels
-        trip_ns = max(peer.usual_rtt_ns, station.usual_rtt_ns)
         if now - max(self._end.herald_delays.at, self._survey_ends) > MEMORY_NS:
-            self._survey_ends = now + for_ns
-        is_waiting = min(peer.heard_at, station.heard_at) < self._survey_ends
-        if is_waiting and now - self._survey_ends > 2 * trip_ns:
-            self._survey_ends = now + _SURVEY_NS
-        return is_waiting
+            self._surveyed_from, self._survey_ends = now, now + for_ns
+        heard_at, since = min(peer.heard_at, station.heard_at), self._surveyed_from
+        if heard_at <= since < now - 2 * max(peer.usual_rtt_ns, station.usual_rtt_ns):
+            self._survey_ends = since + _SURVEY_NS
+        return heard_at < self._survey_ends
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
