@@ -122,6 +122,7 @@ class Steps:
     def _take_safe_facts(self, now: int) -> None:
         """Act on each fact that has become safe, and watch for the peer's word on the others."""
         end, replica = self._end, self._replica
+        measured: dict[LinkOrder, None] = {}  # Their facts mostly become safe in twos.
         while safe := replica.next_safe():
             stamp, fact = safe
             if isinstance(fact, _ABOUT_THE_LINK):
@@ -135,7 +136,9 @@ class Steps:
                     end.tickets.is_safe(fact, end.applications.books_closed)
             elif order := end.book.open.get(fact.name):
                 is_verdict = type(fact) is Decided and fact.verdict is order.record.verdict
-                if not (order.is_flat and (stamp or is_verdict)):
+                if not order.stored:
+                    measured[order] = None
+                elif not (order.is_flat and (stamp or is_verdict)):
                     end.changed(order, now)
                 elif is_verdict:
                     end.applications.fulfilled(order, now)
@@ -143,6 +146,8 @@ class Steps:
                     end.applications.shared(order, now)
             if stamp in end.grants.queue:
                 end.want_arm(stamp, now)
+        for order in measured:
+            end.changed(order, now)
         if end.coverage.unsafe:
             end.coverage.take_safe()
         if replica.awaits_peer:

@@ -219,12 +219,14 @@ def has_lost_nothing(record: Record) -> bool:
 
 
 def is_flawless(record: Record) -> bool:
-    """Whether one grant has fulfilled the order, and its first clients have had every pair."""
+    """Whether one grant or a stream has fulfilled it, and its first clients had every pair."""
     notes, (requester, receiver) = record.notes, record.cursors
     is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
     accepted = Notes((Seat(), notes.seats[RECEIVER]), receiver_id=notes.receiver_id)
     is_plain = notes == accepted and not notes.seats[RECEIVER].generation
-    has_all = record.revision == record.opened and acknowledged(record) == record.committed
+    is_sealed = record.ended and not record.failure and has_lost_nothing(record)
+    is_whole = record.revision == record.opened if record.ticket.terms.mode == "keep" else is_sealed
+    has_all = is_whole and acknowledged(record) == record.committed
     return is_fulfilled and is_plain and has_all and not (requester.lost or receiver.lost)
 
 
