@@ -32,6 +32,8 @@ FILLINGS = 30
 """Pairs are not kept longer than so many fillings of the memory, as a full one is not tested."""
 FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
 """A slower link keeps pairs for the longer of these, so that a fall in its rate shows in 2 s."""
+_OUTLASTS_PAUSES_NS = 50 * MS
+"""So long a life needs less room for slow hand-overs, of which a margin takes about three."""
 _BEFORE_STALE = 0.8
 """Pairs that are to keep a memory warm last at most this part of the time until they are stale."""
 _STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
@@ -163,7 +165,7 @@ def life_to_use(
         needed_ns = power_of_two(filled_ns + 16 * slow_ns)
     else:
         needed_ns = power_of_two(8 * filling(source, at_once)[0] + 40 * slow_ns)
-    least_ns = filled_ns + 5 * slow_ns  # of which a margin takes about half
+    least_ns = filled_ns + min(16 * slow_ns, max(5 * slow_ns, _OUTLASTS_PAUSES_NS))
     for warm_ns in tested_ns, link.decay_ms * MS * STALE_DECAYS * _BEFORE_STALE:
         if least_ns <= warm_ns < needed_ns and _warmth_helps(source, at_once, int(warm_ns)):
             needed_ns = int(warm_ns)  # A longer life would cost the warm memory.
