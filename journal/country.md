@@ -24,7 +24,7 @@ Their hosts withheld CPU time, more so the busier the cluster was. Three more ma
 | The country at half its load, which is 175 for each host | **51%** | 94.5% | 13%, 64% | 73 `late_outcome`, 1 `chances_overstated` |
 | At a fifth of its load, with two machines destroyed | **55%** | 95.3% | 14%, 66% | 48 `late_outcome` |
 
-A fifth of the load kept the machines as busy as half of it, so the orders were not what filled them. The nodes' helper threads alone took 26 cores, where the trial would predict four.
+A fifth of the load kept the machines as busy as half of it, so the orders were not what filled them. The nodes' other threads, which sync and do TLS handshakes, took 26 cores. With the changes below they take six.
 
 **The wardens were making work for each other.** Each asked etcd for all 57 reports whenever one had changed, in the loop that also renews its lease. A slow round let a lease lapse.
 Every host then dialled its nodes by TLS to ask about that host, and wrote a new report, which slowed the next round. A change in the set of missing hosts began the whole inquiry again.
@@ -43,4 +43,50 @@ The runs found three more faults.
 
 - **The audit took 7 MB or more for each link,** since tickets' pair numbers jump, and it kept arrays by number. Such numbers now go into dictionaries, and the trial's audit takes 223 MB.
 - **Every process followed every injected fault of the country,** which has 15,000. Each now keeps only those near it.
-- **`entlink usage` failed after 33 s, and `status` took 44 s.** All 3,000 nodes on eight cores of one machine were not ready after 120 s.
+- **`status` took 44 s, and `entlink usage` had not answered when the run ended.** Each recorder dialled all of its nodes at once, and thousands of those handshakes timed out. For that reason too, 3,000 nodes on eight cores of one machine were not ready after 120 s.
+
+## The second runs, at 0fcf4027
+
+These were on a new set of machines. No lease lapsed, no part moved by mistake, and 174 lines said that a host seemed lost.
+
+| Run | Fulfilled | Kept | Withheld: median, most | Audit |
+|---|---|---|---|---|
+| Half the load, with two machines destroyed after 16 s | **57%** | 95.2% | 10%, 59% | 33 `late_outcome` |
+| The whole load | **42%**, or 8,400 a second | 95.0% | 10%, 51% | 26 `late_outcome` |
+
+**The country misses its target by far, and the cause is the CPU time that the machines' hosts withhold.** This table sorts the orders by the worse of their two hosts.
+
+| Withheld from the worse host | Hosts | Fulfilled at half the load | Hosts | Fulfilled at the whole load | Idle there | Nodes queued there, cores |
+|---|---|---|---|---|---|---|
+| up to 2% | 4 | 99.4% of 640 | 5 | **98.9%** of 2,058 | 36% | 2.5 |
+| up to 5% | 11 | 96.8% | 9 | 96.0% | 31% | 4.2 |
+| up to 10% | 13 | 92.4% | 15 | 71.6% | 26% | 7.0 |
+| up to 20% | 10 | 82.8% | 13 | 51.8% | 25% | 8.8 |
+| more | 17 | 35.7% | 15 | 21.0% | 17% | 12.6 |
+
+A host that gets its CPUs nearly carries its 350 orders a second. But a link needs two hosts, and neighbours are spread over all of them, so a quarter of bad hosts spoils nearly half of all links.
+At the whole load, the best host fulfilled 74% of its applications' orders, the median one 50%, the one at 90% only 9%, and the last 1%.
+The first row rests on few hosts, and busy hosts may also be withheld more, so it does not prove that 57 sound machines would do as well.
+
+| Where the time went at the whole load | |
+|---|---|
+| `prompt`'s wait at p50, p90 and p99, of those fulfilled | 20, 35 and 46 ms. With the tunnels' delay added on one quiet machine, it is 10, 14 and 24. |
+| The median host | 37% in user code, 23% in the kernel, 2% waiting for its disk, 25% idle and 10% withheld |
+| Cores, of 456 | nodes 144, applications and supervisors 46, stations 25, recorders 1.2. On three hosts, the tunnels took 6 to 8% and the warden 1 to 2%. |
+| A node's run | It took 183 µs, after a wait of 729 µs for a CPU. |
+
+**The take-over took about 4 to 6 s, against a target of 3.** Both hosts seemed lost after about 0.6 s, and one version moved all their 105 parts. Half of the hosts had it after 3.8 s, 90% after 4.5 s, and the last after 5.8 s.
+The links served as well as before from the seventh second. The other links fell from 0.58 to 0.34 for one second, where 2% is allowed. We did not get the bills of this run, as `usage` had not answered after 54 s.
+
+Each step of a take-over reads or writes the whole network file of 4.7 MB. On a quiet machine, encoding it takes 40 ms, adding it 140, fetching it 60 to 120, saving it 60 and sharing it out 190.
+Those steps follow each other, and a starved host takes several times as long for each.
+
+**Each `late_outcome` was a `failed` that came 0.3 to 112 ms late.** We read ten. Each was in a process that ran 600 applications, and that had been kept from its CPU again and again in the 40 ms before.
+
+## What would break first at 30,000 nodes
+
+These are estimates from the figures above, for 570 hosts.
+
+1. **A take-over, since every host reads the whole file.** At 47 MB that takes over 4 s on quiet machines, and the file passes the 32 MB that a host's shared memory takes. A move should be a small change on top of a version.
+2. **The probes,** since each host asks every other four times a second. They would take a core on each host. A sample of hosts could vote as well.
+3. **The record store.** PostgreSQL takes 20,000 to 29,000 orders a second behind its one lock, and 200,000 need several stores.
