@@ -34,14 +34,14 @@ _CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = KNOCK_EVERY_S, 0.005, 5.0
 
 
 class _Street:
-    """Paces one event loop's knocks for the nodes that have the same two hosts.
+    """Paces one event loop's knocks for the nodes that run on one host.
 
     Hundreds of knocks at once would make outcomes late. Those nodes are lost together, so a few
     knocks a second are enough, until one is answered or a connection breaks.
     """
 
     def __init__(self) -> None:
-        self.doors = WeakValueDictionary[tuple[str, int], "_Door"]()
+        self.doors = WeakValueDictionary[tuple[str, str, int], "_Door"]()
         self.sessions: set[Session] = set()
         self._turn, self._news = asyncio.Lock(), asyncio.Future[None]()
         self._now_s = asyncio.get_running_loop().time
@@ -128,7 +128,7 @@ class _Door:
         return welcome.incarnation if welcome.node == who.node else NO_INCARNATION
 
 
-_streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, str], _Street]()
+_streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str], _Street]()
 
 
 class Lookout:
@@ -180,9 +180,9 @@ class Lookout:
         while not has_moved:
             who = self._latest()
             host = (who.standby or here) if here == who.host else who.host
-            street = _streets.setdefault((asyncio.get_running_loop(), here, host), _Street())
-            door = street.doors.setdefault((who.node, who.port), _Door(street, host, who.port))
-            self._door = door
+            street = _streets.setdefault((asyncio.get_running_loop(), here), _Street())
+            place = who.node, host, who.port
+            door = self._door = street.doors.setdefault(place, _Door(street, host, who.port))
             street.sessions.add(session)
             try:
                 has_moved = await door.await_successor(session, who, self._latest)
