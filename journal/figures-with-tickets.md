@@ -54,6 +54,6 @@ Each is one run of full length at 8aad766c, unless the row says otherwise. No sh
 | `town` and `field`, one after the other | 229 in 143 s | `town` fulfilled 99.77% of `prompt` orders, with a p99 of 28 ms. The `field` above is the other run. |
 | `overload`, with two others | 39 in 100 s | 0.889, with 98.0% kept |
 | The first pair above | 878 and 574 | 0.5.0 fulfilled 4% of `town`'s `prompt` orders. The new code's runs passed their time limit, and left no figures. |
-| Nine runs of `tidewater --load 10`, to compare four CPUs for a node with all of them | about 9 cores throughout | 0.5.0 served 12 to 76 stored orders a second. The new code served 18 to 186 on four CPUs, and 64 to 213 on all. Two of its six runs **failed the audit** with `late_outcome`, which we did not trace. |
+| Nine runs of `tidewater --load 10`, to compare four CPUs for a node with all of them | about 9 cores throughout | 0.5.0 served 12 to 76 stored orders a second. The new code served 18 to 186 on four CPUs, and 64 to 213 on all. Two of its six runs **failed the audit** with `late_outcome`. The likely cause is [a false alarm](bugs/thawed-applications-held-late.md#many-short-freezes). |
 
 The last comparison says nothing of a sound machine, and should be repeated.

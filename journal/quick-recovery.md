@@ -49,7 +49,36 @@ All steps after the first are bound by CPU. Hosts that share eight busy cores to
 | Catching up, and new epochs | 25 |
 
 No step stands out, and the first half is code that runs once, on pages that the fork must copy. The largest single item was elsewhere: a client redialled at once, and then only after 100 ms.
-It now waits for 15 ms, or a fifth of the node's absence. A spare process that is forked beforehand could save the first 16 ms. It would need its name and marks by message, and was not built.
+It now waits for 15 ms, or a fifth of the node's absence.
+**What keeps it from 0.1 s.** A node's last link nearly always has an end whose syncs take 10 ms.
+
+| Part | Takes, ms | Could be |
+|---|---|---|
+| The kernel ends the process, and the supervisor forks another. | 10 to 20 | 5, with a spare process |
+| The new process takes 3,300 page faults, as it copies its parent's pages. | 24 | 10, with a spare that has rehearsed |
+| It runs code for the first time: files, replay, handshakes, catch-up, first plans. | 35 to 55 | No function has over 5% of it. |
+| Three syncs follow each other: the merge, the epoch, and a first order, which has no ticket. Each may wait for one under way. | 30 to 50 | 20, if a merge that adds nothing needed none |
+
+A spare would so give about 0.12 s in place of 0.15, for one more process and 40 lines, and was not built. Having the parent rehearse ten restarts changed nothing: 3,160 faults against 3,200.
+
+## After a hub is killed
+
+**A hub that had copied its archive needed 1.2 s,** though a million orders had opened in 0.09 s. Each file of a copy has old positions beside new ones, and the start sorted each file together with all the new positions so far.
+It now inserts each run of positions whole, and takes 0.24 to 0.35 s. Only the full size showed this, as the cost was quadratic.
+
+**A hub of 256 links takes 0.5 s.** Each link costs 4.4 ms of CPU at the hub, 5.3 at its neighbour and 1.1 at its station, which is 2.8 s in all, or 0.1 s of 28 cores.
+But the work is in series: 60 ms until the workers are forked, 30 for their ledgers, 95 for each one's 21 links, and 140 for each of the two station processes.
+
+## Following a paused host
+
+A host that stands still breaks no connection, so only a knock at the standby finds the move. The links served after about 1.05 s, and the clients came up to 0.45 s later.
+
+| Change | Last client, at a quarter of `town` |
+|---|---|
+| A knock every 0.2 s, in place of every 0.25 or 0.5 | 1.34 and 1.37 s |
+| An answered knock also ends the pause before the next, which had already begun. | 1.11 and 1.26 s |
+
+Knocks were paced for each pair of hosts. With standbys spread over 57 hosts, that paced nothing: each node had its own pace. A host's nodes are lost together wherever they go, so one pace now serves them all.
 
 ## After a station's process is killed
 
@@ -68,22 +97,46 @@ An application's connections beyond the 64th now have a nested loop, which is on
 With 5,000 clients on three cores, another application had all of its orders fulfilled as they came and as they hung up, and 95% as they returned after a restart. The rest was refused for `cpu`, as greetings count towards the cost of orders.
 Ten thousand were back after 3.4 s on eight cores.
 
-With TLS the aim is missed. A handshake costs OpenSSL 3.0 2.8 ms at the node and 3.4 ms at the client, so 5,000 clients needed 34 s on three busy cores, and 76% of the other orders were fulfilled as they hung up.
+At full size with TLS, another application fulfilled 0.6% of its orders for the 27 s in which the crowd returned. These are single runs on eight busy cores, each with the changes above it.
+
+| Change | All back after | Others' orders meanwhile |
+|---|---|---|
+| None. Ten processes dialled 5,000 times a second, and most gave up before their answer. | 27 s | 0.6% |
+| A process has at most four redials of a node under way. | 18 s | 66% |
+| A queue of under 256 handshakes is served oldest first. Newest first had starved the lone client until it gave up. | 22 s, under a profiler | 41%, nearly all refused for `cpu` |
+| Only about 64 of an application's connections are pinged again. Up to 1,000 pings a second had timed one figure. | 18 s | 99.4% |
+
+Three more showed only on an idle machine, or in a trace.
+
+- A calm supervisor pins a node to one CPU, and the node then allowed itself one thread for handshakes. The return had not ended after 35 s. It now counts its supervisor's CPUs, and takes up to eight.
+- Without TLS the crowd comes so fast that its greetings passed for the cost of orders, and 13% were refused. Each new record of 256 more connections is now excused for a second. Churn sets no record, so it cannot turn the shedding off.
+- Collecting the middle generation took 30 to 40 ms while the crowd grew. It is now collected five times as often, in 5 ms.
+
+**What is left** is the handshake. Our machines' OpenSSL is configured to prefer P-384, with which one costs 2.2 ms at the node and 2.6 ms at the client, against 0.3 and 0.5 ms with P-256.
+We leave that choice to the operator: the channel carries key material, and naming a curve would also turn off the hybrid groups of later versions. Resumed sessions save almost nothing, as they repeat the exchange.
+A full collection of garbage also still stalls a node with 10,000 clients for about 0.1 s, a few times an hour.
 
 ## At full size
 
-These are from 32 quiet cores, with one run of `rolling` and two trials of each event.
+These are from 28 quiet cores, but for the hub of 8 links, which had four others. Each time is that of the last link probed, and includes its clients' return.
 
 | Event | Result | Aim |
 |---|---|---|
-| `rolling` | 97.99% fulfilled, and 99.96% kept. 0.5.0 fulfilled 96.67%. | 97.8% and 99.5% |
-| A node is killed | 0.14 s | 0.1 s |
-| A station's process is killed | 0.23 s | 0.3 s |
-| A host is killed | 1.13 s | 1.2 s |
-| A host is paused for good, so its clients notice nothing until they knock | 1.49 s | 2 s for its applications |
+| `rolling`, in an earlier run | 97.99% fulfilled, and 99.96% kept. 0.5.0 fulfilled 96.67%. | 97.8% and 99.5% |
+| A node is killed, ten times | **0.12 to 0.24 s,** with a median of 0.17 | 0.1 s |
+| A hub with a million orders is killed, three times | 8 links: **0.24 to 0.35 s**. 256 links: **0.51 to 0.58 s** | 0.3 s |
+| It comes back empty, and copies them. | 99.96% of its orders meanwhile, for 245 s with 8 links and 21 s with 256 | 99% |
+| All 120 nodes are restarted. | 13 s, and 99.72% of two minutes' orders | 99.5% |
+| A station's process is killed, in an earlier run | 0.23 s | 0.3 s |
+| A host is killed, twice | 1.16 and 1.20 s | 1.2 s |
+| A host is paused for good, twice | 1.33 and 1.37 s | 2 s for its applications |
+| Two, and three, of eight hosts are killed. | At most 1.83 s | 3 s |
+| 10,000 clients come, idle and hang up. | Others fulfil 100%, and 99.9% with TLS. While they come, the slowest 1% of answers take 35 ms, and not 3. | Nothing noticed |
+| They return after a kill. | 2.2 s, and 9.6 s with TLS. After the first second, others fulfil 99% and 96%. | 10 s |
 
 ## Wrong guesses
 
+- I took 3 ms for the price of a handshake in OpenSSL 3.0, and planned to resume sessions. It was the price of one curve.
 - I blamed the product for a hub that needed 27 s after a kill. The benchmark's own probes, at 1,600 a second on three full cores, kept it overloaded.
 - The first runs with a crowd lost 40% of the other orders. The crowd's own processes had filled the cores, so they now run at the lowest priority.
 - I excused the first 0.6 s of every node from its accounts of CPU, as a hub's are. Two runs of `rolling` each way differed by less than their noise, so it was left out.

@@ -26,3 +26,19 @@ real processes, as the virtual cluster gives each application its own.
 
 **Also tried.** 1,500 cases of the seed search with all turns on one or two virtual CPUs, at 0.2 to 30 ms each. They gave no
 wrong pair or outcome either.
+
+## Many short freezes
+
+Two runs of `tidewater --load 10` failed so again, on a machine whose host withheld a third of the CPU. Their records were not kept.
+We ran `tidewater --scale 0.3 --load 10` on three cores, beside a real-time loop on each that took half or more of the time in bursts of 3 to 150 ms. One run of six failed, with bursts of 20 ms: 11 of its 1,231 late outcomes.
+
+| Traced outcome | Frozen after its deadline | Ran for | Doing what | The audit allows |
+|---|---|---|---|---|
+| 93.6 ms late | 87 ms, in four pieces | 6 ms | It told 13 earlier outcomes. | 5 ms, and 0.1 for each of those |
+| 48.0 ms late | 41 ms, in five pieces | 7 ms | It submitted two orders, and told five earlier outcomes. | The same |
+
+**The library was right, and the audit and the generator were wrong.** The library told the outcomes earliest first. After each thaw they cost up to 0.9 ms, as all caches were cold, but the audit prices them by a warm chore. No one freeze reached the 100 ms from which a backlog counts.
+The generator also went on submitting while outcomes were overdue, which is mended. We left the audit as it is. Adding short freezes up would excuse a slow client on any shared CPU.
+
+**Not explained.** The country's starved generators had 33 such violations in 360,000 orders, and one ran for 26 ms after the outcome's timer with hardly an outcome ahead of it.
+We sampled a starved generator's stack whenever a timer was overdue, and never found the timers stale. Over half of the samples were in other connections' input or timers, and a seventh in knocks at standbys. The country had far more knocks, which are now [paced for each host](../quick-recovery.md#following-a-paused-host).
