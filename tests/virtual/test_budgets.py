@@ -14,7 +14,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
     "one by one": (33_100, 4_550, 25, 31.5, 2.1),
     "single": (29_150, 2_300, 20.5, 26, 2.1),
     "own ID": (32_800, 3_750, 24.5, 28, 4.1),
-    "measured": (58_400, 8_750, 40, 38, 6.6),
+    "measured": (57_400, 8_750, 38, 35.5, 6.4),
     "refused": (4_700, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
