@@ -21,7 +21,7 @@ _SAMPLE_NS, _AWAITED_NS = 7 * MS, MS
 """Timers that are the first time apart are separate samples. An order's end awaits answers for
 about the second, with a timer that runs only if it stalls."""
 _USUAL = 0.5
-"""Waits that take more of the time are the usual delays, and are measured as those."""
+"""Waits that take more of the time, or are barely long enough, are a part of the usual delays."""
 _PROCESSES = 4
 """A hand-over needs two nodes and two applications. Few CPUs stop them and the station at once."""
 
@@ -65,9 +65,9 @@ class StallMeter:
         if quiet_ns > _MEMORY_NS or (is_overdue and count > 0):
             self._forget()
         elif count > 0 and sum_ns * seen_ns:  # Another node may be clearing the cells.
-            mean_ns = max(squares / sum_ns / 2, MS)  # Long stalls matter most.
+            mean_ns = max(squares / sum_ns / 2, 1)  # Long stalls matter most.
             part = sum_ns / mean_ns / (seen_ns / _SAMPLE_NS) * count / (count + _PAUSES)
-            if part > _USUAL:
+            if part > _USUAL or mean_ns < STALL_NS / 2:
                 return self.stalls != old
             part = 1 - (1 - part) ** self._processes
             is_near = abs(part - old.part) < part / 4 and abs(mean_ns - old.mean_ns) < mean_ns / 8
