@@ -72,6 +72,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [A measured order's waits for disks and messages](measured-waits.md)
 - [Fewer syncs for a measured order](brief-streams.md)
 - [Judging an order cheaply](cheap-judging.md)
+- [What admission costs, and what is left](plain-orders.md)
+- [Chances when the host withholds CPU time](withheld-time.md)
 - [How long a set takes to gather](gathering-times.md)
 - [Test pairs](test-pairs.md)
 - [Rules for tunable links](tunable-links.md)

@@ -16,7 +16,7 @@ A plan adds that risk to its chance. It also takes the youngest pairs, lets lone
 | The same at scale 0.04, for 30 s | 49 and 10 | 40 and 22 | 93%, 89% |
 | Two CPUs that lose a third of their time; pairs last 30 ms | 127 and 80 | 109 and 116 | 44%, 43% |
 | The same with 40 quiet links | 23 and 1.5 | 32 and 13 | 96%, 97% |
-| A hub that loses a quarter of its core, in stalls of 3 ms | 23 and 8.7 | 11 and 8.7 | 99.7%, 99.6% |
+| A hub that loses a quarter of its core, in stalls of 3 ms | 23 and 8.7 | 16 and 9.5 | 99.7%, 99.8% |
 
 **The price is refusals.** Sets whose pairs last 50 ms have a true risk of about 5% in the main case, and are now refused at the default confidence. A small machine has few timers, learns slowly, and still states about half of the risk.
 
@@ -30,6 +30,7 @@ A plan adds that risk to its chance. It also takes the youngest pairs, lets lone
 | Weighing each timer by the stalls' mean length | The estimate fed on itself, and ranged from a third to three times the truth. |
 | Four processes at risk, on any machine | On one CPU the station stands still too, and binds nothing meanwhile. A weak link was refused an eighth of its orders, with a true risk of 1.7%. |
 | Counting long pauses as stalls | Four pauses of a second had a link refuse orders long afterwards. Ignoring them left a starved machine's figures standing after it had recovered. So one ends the spell. |
+| Counting waits of barely over 4 ms | They are the tail of a busy machine's usual delays. They added a risk of 0.0005, and made plans change for nothing. |
 | Timers of their own, as an unbiased sample | Not built. 200 wake-ups a second would cost a calm metro about 1% of its CPU time. |
 
 ## Messages that turn slow on an idle link
