@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Cause, Reason
 from entlink.model.time import NEVER
 from entlink.records import listing, sums
+from entlink.records.ahead import ReadAhead
 from entlink.records.coverage import Known, certainty
 from entlink.records.rows import NO_HOUR
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
@@ -34,6 +35,7 @@ class Reading:
         self._known = store.known()
         self._links = links_in(of, {*self._known, *of.links})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
+        self._source = ReadAhead(store.db, self._links, self._stale)
         self._migrated_ms = sums.noted_until(store.db, SHEET, now_s) * HOUR_MS
 
     def usage(self, question: queries.GetUsage) -> queries.UsageAnswer:
@@ -155,7 +157,7 @@ class Reading:
         self, link: str, part: sums.Part, since: int, *, is_hourly: bool
     ) -> Iterator[tuple[int, Sums]]:
         hours, stale = range(since, self._of.until), self._stale.get(link, [])
-        return sums.read(self._store.db, link, hours, part, stale, is_hourly=is_hourly)
+        return sums.read(self._source, link, hours, part, stale, is_hourly=is_hourly)
 
     def _periods(
         self, link: str, part: sums.Part, per: Per, since: int

@@ -2,7 +2,7 @@
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from operator import add
 from typing import Any, Literal, NamedTuple
@@ -10,6 +10,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import msgpack
 
 from entlink.records import tables
+from entlink.records.ahead import ReadAhead
 from entlink.records.database import Database, StoreError, marks
 from entlink.records.rows import GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
 from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET, Entries
@@ -36,8 +37,8 @@ _GROUPS = f"""
     SELECT {GROUPED}, {{}}, superseded = 0 AND outcome <> 'refused' {{}},
         CASE WHEN opened IN {{}} THEN opened ELSE {_OTHERS} END,
         count(*), sum(seal - {SUMMED.replace(",", " -")}), max(wait_us),
-        {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}
-    FROM orders WHERE hour = ? AND link = ? GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12
+        {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}, link
+    FROM orders WHERE {{}} GROUP BY link, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12
 """
 
 
@@ -61,10 +62,23 @@ def _unpacked(usage: bytes, levels: bytes, only: Part | None = None) -> Sums:
     )
 
 
-def _stored(db: Database, link: str, hours: int, first: int, end: int) -> list[Any]:
+def _stored(source: ReadAhead, link: str, hours: int, first: int, end: int) -> list[Any]:
     """The first hour and the two parts of each period of this length."""
-    sql = "link = ? AND hours = ? AND hour >= ? AND hour < ?"
-    return [row[2:] for row in db.every(tables.SUMS, sql, link, hours, first, end)]
+
+    def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
+        sql = f"link IN {marks(len(links))} AND hours = ? AND hour >= ? AND hour < ?"
+        found = source.db.every(tables.SUMS, sql, *links, hours, first, end)
+        return ((row[0], row[2:]) for row in found)
+
+    return source.rows((hours, first, end), link, fetch)
+
+
+def _notes(source: ReadAhead, hour: int, link: str, *kinds: int) -> list[Any]:
+    def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
+        keys = [(kind, hour, each) for each in links for kind in (FROZEN, HOLDS, REFUSALS, SHEET)]
+        return ((note[2], note) for note in source.db.find(tables.NOTES, keys))
+
+    return [note for note in source.rows("notes", link, fetch, hour) if note[0] in kinds]
 
 
 def added(amounts: list[Amount]) -> Amount:
@@ -91,20 +105,28 @@ def together(parts: Iterable[Sums]) -> Sums:
 
 
 def _of_rows(
-    db: Database, hour: int, link: str, part: Part, apart: list[int]
+    source: ReadAhead, hour: int, link: str, part: Part, apart: list[int]
 ) -> dict[int, tuple[Progress, Sums]]:
     """The sums of each order with one of these stamps, and of `_OTHERS`. `usage` needs no waits."""
-    found = {_OTHERS: ([0] * 5, Sums([], []))}
+    db, found = source.db, {_OTHERS: ([0] * 5, Sums([], []))}
     only, values = "", list[object]()
-    if finished := _finished_in_sheet(db, hour, link):
+    if finished := _finished_in_sheet(source, hour, link):
         only = (
             f"AND NOT (admitted_ms = 0 AND counted IN (?, ?) AND opened IN {marks(len(finished))})"
         )
         values = [b"", tables.encode(NOTHING), *finished]
     waits = _BUCKET if part == "levels" else "CAST('' AS text)"
-    groups = db.run(_GROUPS.format(waits, only, marks(len(apart))), *values, *apart, hour, link)
-    db.check_whole(tables.ORDERS, "hour = ? AND link = ?", hour, link)
-    for group in groups:
+
+    def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
+        # Without the bounds, PostgreSQL may read the whole hour.
+        where = f"hour = ? AND link BETWEEN ? AND ? AND link IN {marks(len(links))}"
+        chosen = hour, min(links), max(links), *links
+        sql = _GROUPS.format(waits, only, marks(len(apart)), where)
+        groups = db.run(sql, *values, *apart, *chosen)
+        db.check_whole(tables.ORDERS, where, *chosen)
+        return ((group[-1], group[:-1]) for group in groups)
+
+    for group in (ReadAhead(db) if finished or apart else source).rows(part, link, fetch, hour):
         account, (outcome, reason, counted, _, bucket, is_billed, stamp) = group[:5], group[5:12]
         count, seals, longest_us = group[12:15]
         pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[15:]
@@ -132,9 +154,9 @@ def _progress(found: dict[int, tuple[Progress, Sums]]) -> Progress:
     return list(added([tuple(progress) for progress, _ in found.values()]))
 
 
-def _frozen(db: Database, hour: int, link: str) -> tuple[Entries, list[int]]:
+def _frozen(source: ReadAhead, hour: int, link: str) -> tuple[Entries, list[int]]:
     """The hour's `FROZEN` note, and the stamps of the orders that it has apart."""
-    notes = db.find(tables.NOTES, [(FROZEN, hour, link)])
+    notes = _notes(source, hour, link, FROZEN)
     entries = tables.entries_of(notes[0][4]) if notes else {}
     return entries, entries[_OTHERS][3] if entries else []
 
@@ -148,17 +170,17 @@ def unsettled(db: Database, hour: int, link: str) -> list[int]:
 
 def to_freeze(db: Database, hour: int, link: str, stamps: list[int]) -> Entries:
     """A `FROZEN` note of the rows. It has these orders apart, so that their news can count."""
-    _, earlier = _frozen(db, hour, link)
+    _, earlier = _frozen(source := ReadAhead(db), hour, link)
     apart = [*dict.fromkeys(earlier + stamps)][:MAX_APART]
-    found = _of_rows(db, hour, link, "levels", apart)
+    found = _of_rows(source, hour, link, "levels", apart)
     entries = {stamp: [far, *together([sums]).packed()] for stamp, (far, sums) in found.items()}
     return entries | {_OTHERS: [_progress(found), *entries[_OTHERS][1:], apart]}
 
 
-def _of_orders(db: Database, hour: int, link: str, part: Part) -> tuple[int, list[Sums]]:
+def _of_orders(source: ReadAhead, hour: int, link: str, part: Part) -> tuple[int, list[Sums]]:
     """How many rows were read, and their sums or the frozen ones, whichever are further on."""
-    frozen, apart = _frozen(db, hour, link)
-    found = _of_rows(db, hour, link, part, apart)
+    frozen, apart = _frozen(source, hour, link)
+    found = _of_rows(source, hour, link, part, apart)
     progress = _progress(found)
     sums = {stamp: each for stamp, (_, each) in found.items()}
     if frozen and frozen[_OTHERS][0] > progress:  # Rows that came again are among the frozen.
@@ -169,9 +191,9 @@ def _of_orders(db: Database, hour: int, link: str, part: Part) -> tuple[int, lis
     return progress[0], list(sums.values())
 
 
-def _finished_in_sheet(db: Database, hour: int, link: str) -> list[int]:
+def _finished_in_sheet(source: ReadAhead, hour: int, link: str) -> list[int]:
     """The `opened` of each order that old disks have open, and later ones had counted."""
-    notes = db.find(tables.NOTES, [(SHEET, hour, link)])
+    notes = _notes(source, hour, link, SHEET)
     sheet = {key: value for note in notes for key, value in tables.entries_of(note[4]).items()}
 
     def is_counted(flow: str, receiver: str, part: int, opened: int) -> bool:
@@ -182,11 +204,10 @@ def _finished_in_sheet(db: Database, hour: int, link: str) -> list[int]:
     return [key[3] for key in sheet if len(key) > 3 and is_counted(*key)]
 
 
-def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:
+def of_hour(source: ReadAhead, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:
     """How many orders were read, and the sums with all notes."""
-    (count, orders), noted = _of_orders(db, hour, link, part), Sums([], [])
-    keys = [(kind, hour, link) for kind in (HOLDS, REFUSALS, SHEET)]
-    for kind, *_, data, _ in db.find(tables.NOTES, keys):
+    (count, orders), noted = _of_orders(source, hour, link, part), Sums([], [])
+    for kind, *_, data, _ in _notes(source, hour, link, HOLDS, REFUSALS, SHEET):
         for key, value in tables.entries_of(data).items():
             if kind == HOLDS:
                 noted.usage.append((key, Figures(held_us=value[1], qubits_untimed=-value[0])))
@@ -219,10 +240,10 @@ def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
 
 
 def read(
-    db: Database, link: str, hours: range, part: Part, stale: list[int], *, is_hourly: bool
+    source: ReadAhead, link: str, hours: range, part: Part, stale: list[int], *, is_hourly: bool
 ) -> Iterator[tuple[int, Sums]]:
     """The link's sums in the order of their first hours. A whole day may come as one."""
-    stored = partial(_stored, db, link)
+    stored = partial(_stored, source, link)
     start = -(-hours.start // HOURS_A_DAY) * HOURS_A_DAY
     stop = hours.stop // HOURS_A_DAY * HOURS_A_DAY
     if is_hourly or start >= stop:
@@ -235,16 +256,18 @@ def read(
             found += stored(1, first, end) if first < end else []
     packed = {each[0]: each[1:] for each in found} | {h: None for h in stale if h in hours}
     for hour, data in sorted(packed.items()):
-        yield hour, _unpacked(data[0], data[1], part) if data else of_hour(db, hour, link, part)[1]
+        sums = _unpacked(data[0], data[1], part) if data else of_hour(source, hour, link, part)[1]
+        yield hour, sums
 
 
 def refresh(db: Database, link: str, hours: list[int]) -> int:
     """Store the sums of these hours and of their days. Returns how many orders were read."""
-    computed = {hour: of_hour(db, hour, link) for hour in hours}
+    computed = {hour: of_hour(ReadAhead(db), hour, link) for hour in hours}
     hourly = [(link, 1, hour, *together([sums]).packed()) for hour, (_, sums) in computed.items()]
     db.put(tables.SUMS, hourly)
     for day in sorted({hour - hour % HOURS_A_DAY for hour in hours}):
-        sums = together(_unpacked(*s[1:]) for s in _stored(db, link, 1, day, day + HOURS_A_DAY))
+        stored = _stored(ReadAhead(db), link, 1, day, day + HOURS_A_DAY)
+        sums = together(_unpacked(*each[1:]) for each in stored)
         db.put(tables.SUMS, [(link, HOURS_A_DAY, day, *sums.packed())])
     db.run(f"DELETE FROM stale WHERE link = ? AND hour IN {marks(len(hours))}", link, *hours)
     return sum(orders for orders, _ in computed.values())
