@@ -40,6 +40,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [An application is its name and its generation](application-generations.md)
 - [An application's ID goes with its token](application-ids.md)
 - [Versions in etcd as pieces, and edits that are taken back](versions-in-pieces.md)
+- [Edits that cost what they change](control-plane.md)
 - [A revocation goes to the nodes too](direct-revocations.md)
 - [Named states for the client's order](client-stages.md)
 - [A leaner client, at both sides of the socket](lean-client.md)
