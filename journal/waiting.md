@@ -52,3 +52,8 @@ These are drills of the independent check, on three cores of a machine that was 
 
 The first version of the window's drill had floods of equal weight, and showed nothing: sharing alone served every order of so modest an application. It now runs that control itself.
 Ordering without `wait` costs the library one more call, or 0.6 µs.
+
+## Rounds must not overlap
+
+At first a round that failed early was replaced at once. The search found that after a receiver's restart, every later leg was admitted at 0.999 and missed: the lost client's set stayed held, and the node withheld the next sets.
+A link counts on an earlier round's set being held until that round's end, and no longer. So the next round now starts after that end, and a group whose one round lasts until its deadline still fails at a fault.

@@ -409,7 +409,7 @@ def test_a_group_whose_legs_fail_before_it_is_judged_goes_on_or_fails_for_their_
     group = cluster.app("h").group(peers, terms)
     cluster.run_until(lambda: group.gathering.legs)
     cluster.inject("pause_app", "h/app", for_s=0.6)
-    cluster.run(1)
+    cluster.run(deadline_ms / 1000 + 0.1)
     assert "handover_missed" in {leg.outcome.reason for leg in group.legs[:2]}
     if deadline_ms > 1000:
         assert isinstance(group.result, Group) and group.result.round == 1

@@ -170,10 +170,7 @@ class Gathering:
         depth = min(2 + failed, rounds.MAX_ROUNDS)  # Most groups need only their first rounds.
         if len(running) >= depth or any(leg.is_unanswered for leg in last):
             return NEVER
-        book_at, free_at = self._booked_at, now
-        if running:
-            leg = running[-1][0]
-            free_at = _start_of(leg) + int(rounds.length_ms(leg.terms) * MS)
+        book_at, free_at = self._booked_at, max(now, *map(_takes_its_link_until, self.legs))
         if any(leg.chance is None for leg in last):
             retry_ms = max((q.retry_after_ms or 0 for q in _refusals_in(last)), default=0)
             book_at += int(min(max(retry_ms, _LEAST_RETRY_MS), MAX_START_MS) * MS)
@@ -448,6 +445,13 @@ def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
 
 def _start_of(leg: Leg) -> int:
     return (leg.submitted_ns or 0) + leg.terms.start_ns
+
+
+def _takes_its_link_until(leg: Leg) -> int:
+    """Even a failed leg's set may be held until its round ends, and the links count on that."""
+    if leg.chance is None or (leg.outcome and leg.outcome.at_ns < _start_of(leg)):
+        return 0
+    return _start_of(leg) + int(rounds.length_ms(leg.terms) * MS)
 
 
 def _refusals_in(legs: Sequence[Leg]) -> list[Quote]:
