@@ -81,7 +81,7 @@ The links served as well as before from the seventh second. The other links fell
 Each step of a take-over reads or writes the whole network file of 4.7 MB. On a quiet machine, encoding it takes 40 ms, adding it 140, fetching it 60 to 120, saving it 60 and sharing it out 190.
 Those steps follow each other, and a starved host takes several times as long for each.
 
-**Each `late_outcome` was a `failed` that came 0.3 to 112 ms late.** We read ten. Each was in a process that ran 600 applications, and that had been kept from its CPU again and again in the 40 ms before.
+**Each `late_outcome` was a `failed` that came 0.3 to 112 ms late.** We read ten. Each was in a process that ran about 300 applications, and that had been kept from its CPU between two and twelve times in the 40 ms before.
 
 ## What would break first at 30,000 nodes
 
