@@ -134,10 +134,6 @@ class Fleet:
         """Shared across each fork."""
         self._notes = TicketNotes.shared()
         self._options = options
-        self.warm_up: Callable[[], object] | None = None
-        """With this, a spare process waits to become the next node that starts alone."""
-        self._spare: _Child | None = None
-        self._spare_at = 0
         marks_file = layout.run / f"{locks.supervisor_name(host)}.marks.json"
         self._batons = Batons(marks_file, options.baton, host)
         self._news = News(layout, self._cpus)
@@ -170,36 +166,12 @@ class Fleet:
         new: dict[str, _Child] = {}
         for part, main in self._mains(batons).items() if batons else ():
             with self._burying(part):
-                spare = self._use_spare(part, batons[part]) if len(batons) == 1 else None
-                self._children[part] = new[part] = spare or _fork(part, main)
+                self._children[part] = new[part] = _fork(part, main)
         for part, child in new.items():
             self.errors.pop(part, None)
             self._affinity.assign(part, child.pid)
             self._loop.watch(child.reports.fileno(), partial(self._hear, child), _ON_ARRIVAL)
             self._loop.watch(child.ended, partial(self._mourn, part))
-
-    def _use_spare(self, part: str, baton: Baton) -> _Child | None:
-        if not (is_node(part) and (spare := self._spare)):
-            return None
-        self._spare, self._spare_at = None, linux.now_ns() + SECOND // 2
-        spare.reports.send(msgspec.msgpack.encode((part, *baton[:3])))
-        return replace(spare, started=linux.now_ns())
-
-    def _drop_spare(self) -> None:
-        """It would start a node with the settings that were in force at its fork."""
-        if spare := self._spare:
-            self._spare = None
-            os.kill(spare.pid, signal.SIGKILL)
-            os.waitpid(spare.pid, 0)
-            os.close(spare.ended)
-            spare.reports.close()
-
-    def _await_part(self, warm_up: Callable[[], object], reports: socket.socket) -> None:
-        linux.close_files_except(reports.fileno())
-        warm_up()
-        part, *baton = msgspec.msgpack.decode(reports.recv(control.MAX_STATUS_BYTES))
-        linux.set_process_name(part)
-        self._mains({part: Baton(*baton)._replace(notes=self._notes)})[part](reports)
 
     def _is_to_start(self, part: str) -> bool:
         self._restart_at.pop(part, None)
@@ -291,7 +263,6 @@ class Fleet:
         changes.follow_moves(self._layout)
         stamp, network = stamp_of(self._layout), load_network(self._layout)
         before = self.parts
-        self._drop_spare()
         parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._news.share(network, parts, stamp)
@@ -372,8 +343,6 @@ class Fleet:
             self.start(part)
         for child in filter(None, map(self._children.get, self._news.take_due(now))):
             os.kill(child.pid, control.RELOAD)
-        if self.warm_up and not self._spare and now >= self._spare_at:
-            self._spare = _fork("spare", partial(self._await_part, self.warm_up))
         if now >= self._affinity.review_at:
             self._affinity.review(now)
         return min([self._affinity.review_at, self._news.due_at, *self._restart_at.values()])

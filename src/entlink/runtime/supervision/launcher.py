@@ -68,7 +68,6 @@ class Launcher:
             rehearse = importlib.import_module(REHEARSAL).rehearse
             self._replaced_code = hot_code.gather(partial(rehearse, rounds=1))
             rehearse()
-            self._fleet.warm_up = partial(rehearse, rounds=1)
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
