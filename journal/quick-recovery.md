@@ -52,14 +52,16 @@ No step stands out, and the first half is code that runs once, on pages that the
 It now waits for 15 ms, or a fifth of the node's absence.
 **What keeps it from 0.1 s.** A node's last link nearly always has an end whose syncs take 10 ms.
 
-| Part | Takes, ms | Could be |
-|---|---|---|
-| The kernel ends the process, and the supervisor forks another. | 10 to 20 | 5, with a spare process |
-| The new process takes 3,300 page faults, as it copies its parent's pages. | 24 | 10, with a spare that has rehearsed |
-| It runs code for the first time: files, replay, handshakes, catch-up, first plans. | 35 to 55 | No function has over 5% of it. |
-| Three syncs follow each other: the merge, the epoch, and a first order, which has no ticket. Each may wait for one under way. | 30 to 50 | 20, if a merge that adds nothing needed none |
+| Part | Takes, ms |
+|---|---|
+| The supervisor forks another process. | 10 to 20 |
+| That takes 3,300 page faults, as it copies its parent's pages. | 24 |
+| It runs hundreds of functions for the first time: files, replay, handshakes, catch-up and first plans. This grows with its links. | 35 to 55 |
+| Three syncs follow each other: the merge, the epoch, and a first order, which has no ticket. Each may wait for one under way. | 30 to 50 |
 
-A spare would so give about 0.12 s in place of 0.15, for one more process and 40 lines, and was not built. Having the parent rehearse ten restarts changed nothing: 3,160 faults against 3,200.
+The commit "Try a spare process that becomes the next restarted node" forks beforehand, and has the spare rehearse so that it has its pages. At a fifth of `town`, in three alternating runs of twelve kills, the last link was back after a mean of 113, 127 and 114 ms without it, and 103, 100 and 99 with it.
+That would still miss the aim at full size, for 32 lines and one more process on each host, so it was removed. Having the parent rehearse ten restarts changed nothing: 3,160 faults against 3,200.
+The next step would be a merge that needs no sync if it adds nothing. That changes what a catch-up proves, and was not tried.
 
 ## After a hub is killed
 
@@ -108,7 +110,7 @@ At full size with TLS, another application fulfilled 0.6% of its orders for the 
 
 Three more showed only on an idle machine, or in a trace.
 
-- A calm supervisor pins a node to one CPU, and the node then allowed itself one thread for handshakes. The return had not ended after 35 s. It now counts its supervisor's CPUs, and takes up to eight.
+- A calm supervisor pins a node to one CPU, and the node then allowed itself one thread for handshakes. The return had not ended after half a minute. It now counts its supervisor's CPUs, and takes up to eight.
 - Without TLS the crowd comes so fast that its greetings passed for the cost of orders, and 13% were refused. Each new record of 256 more connections is now excused for a second. Churn sets no record, so it cannot turn the shedding off.
 - Collecting the middle generation took 30 to 40 ms while the crowd grew. It is now collected five times as often, in 5 ms.
 
