@@ -60,6 +60,8 @@ On a link with no windows, they cost a stored order about 35 bytecodes of 30,000
 
 A booking that was restored counted windows against its part. After a jump of the clock and a restart it then missed its deadline, where admitted orders must go first. It now counts only other orders.
 
+A limit could be escaped by stating a deadline of over 5 s, since an order that ends early frees its claim. On real processes an application with a tenth got 64% of a link beside a flood of like orders, and 90% beside a key order. What an order has run ahead beside other flows now goes on its flow's meter, and both figures fell to 12% or less. Keeping the claim until the deadline would not do, as tiny orders with deadlines of a week could then run free for 17 hours.
+
 ## One rule of sharing
 
 The aim was to delete blame, rests and room. The rule: a flow over its share gets in if the backlog, with its qubits' time, fits the slack of the tightest modest flow. If not, it gets in only on an empty queue, and its virtual finish time then keeps it to a small part of the time.

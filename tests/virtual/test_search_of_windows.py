@@ -63,6 +63,7 @@ def test_the_audit_finds_a_window_that_is_open_at_the_wrong_time(monkeypatch):
 def test_the_audit_finds_a_limit_that_is_not_enforced(monkeypatch, terms, is_enforced):
     if not is_enforced:
         monkeypatch.setattr(Calendar, "beyond_limits", lambda *_: None)
+        monkeypatch.setattr(Calendar, "in_debt", lambda *_: None)
     cluster = network()
     limit(cluster, "b", max_share=0.1, max_duration_ms=30_000)
     cluster.run(1.1)

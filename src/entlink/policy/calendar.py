@@ -117,7 +117,7 @@ class Calendar:
         self._queue, self._bookings, self._reserve = queue, bookings, reserve
         self._slices = slices
         self._meters = defaultdict[str, Meter](Meter)
-        """For each flow that has limits, the link time that its short orders have lately taken."""
+        """For each flow that has limits, the link time that it has lately taken with no claim."""
 
     def _promises(self, now: int, queued_over_ns: int) -> list[tuple[Job, float, float]]:
         """Each long job with its part and its end. A queued one must have so long to go."""
@@ -216,10 +216,7 @@ class Calendar:
     def beyond_limits(
         self, new: Claim, held: float, lasts_ns: int, limits: Limits, now: int
     ) -> Quote | None:
-        """The refusal, if the flow may not have this part and these long-held qubits for so long.
-
-        An order that is too short to claim a part is charged to its flow's meter instead.
-        """
+        """The refusal, if the flow may not have this part and these held qubits for so long."""
         if lasts_ns > limits.max_duration_ms * MS:
             return over_limit("max_duration")
         share, qubits = limits.max_share, self._queue.held.qubits
@@ -238,15 +235,32 @@ class Calendar:
                 return over_limit("max_share")
             if amount and amount + peak(own, new)[0] > most + 1e-9:
                 return over_limit("max_share", min([each.ends for each in own]) - new.starts)
-        if new.amount or share >= 1:
+        return None
+
+    def in_debt(self, job: Job, share: float, now: int) -> Quote | None:
+        """The refusal, if the flow has lately taken more than its claims leave of its share."""
+        if share >= 1:
             return None
-        backlog_ns = self._meters[new.flow].backlog_ns(share - peak(times, new)[0], now)
+        soon = Claim(job.flow, 0, min(job.deadline, now + BOOKING_NS), now)
+        times = [
+            c for c in self.times(soon, BOOKING_NS, now) if c.flow == job.flow and c.ends > now
+        ]
+        backlog_ns = self._meters[job.flow].backlog_ns(share - peak(times, soon)[0], now)
         wait_ns = min([backlog_ns - NEWCOMER_WAITS_NS, *[each.ends - now for each in times]])
         return over_limit("max_share", wait_ns) if wait_ns > 0 else None
 
     def charge(self, job: Job, cost_ns: float) -> None:
         if job.terms.deadline_ns <= BOOKING_NS and (job.window or job.limits):
             (job.window.meter if job.window else self._meters[job.flow]).owed_ns += cost_ns
+
+    def charge_head_start(self, job: Job, now: int) -> None:
+        """A long job that leaves early frees its claim. What it took from others stays owed."""
+        terms, jobs = job.terms, [*self._queue.by_job, *self._bookings.lines]
+        if job.window or terms.deadline_ns <= BOOKING_NS or job not in jobs:
+            return
+        ahead = terms.pairs * (job.deadline - now) / terms.deadline_ns - job.remaining
+        if any(other.flow != job.flow for other in jobs) and (rate := self._bookings.rate_of(job)):
+            self._meters[job.flow].owed_ns += max(ahead, 0) / rate
 
     # Windows
 

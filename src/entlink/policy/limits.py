@@ -32,7 +32,8 @@ def refusal(schedule: Schedule, job: Job, limits: Limits, now: int) -> Quote | N
     )
     held = plan.most_held if plan.kept_ns > NEWCOMER_WAITS_NS else 0
     lasts_ns = max(terms.deadline_ns, terms.hold_ns)
-    return schedule.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
+    quote = schedule.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
+    return quote or schedule.calendar.in_debt(job, limits.max_share, now)
 
 
 def obstacle(

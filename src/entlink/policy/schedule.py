@@ -251,6 +251,8 @@ class Schedule(ABC):
 
     def remove(self, job: Job, now: int) -> None:
         self.count_gap(now)
+        if job.limits:
+            self.calendar.charge_head_start(job, now)
         if entry := self.queue.by_job.get(job):
             self.queue.remove(entry, now)
         elif job in self.bookings.lines:
