@@ -28,6 +28,7 @@ In the runs of 768 nodes and more, all 14,590 orders on a link of the edited nod
 | Keys were made for every link and then filtered, and the collector walked the parsed file. | Keys are made for the wanted parts, and brief commands collect nothing. | `link add`: 2.5 to 1.7 s |
 | Each part parsed the whole file at each start and reload, for 11 to 19 ms at 3,000 nodes. | The supervisor shares one excerpt for each part, and reloads a part only if its excerpt or secrets change. | From every part to 4 to 7 |
 | Each kit got the scenario written afresh, and each export looked at every link for every node. | Hosts share one copy on the disk, and are exported together. | `multihost prepare` of 3,000 nodes: 135 to 48 s |
+| `init` and exports read every credential to see whether its node had moved. | They look only at nodes that have. | `multihost prepare` of 10,000 nodes, with 90,000 applications: 86 to 60 s |
 | A client knocks at its node's standby, and redials a dead node, dozens of times a second. | The monitor finds the host that listens, and connects to that alone. | With 3,000 nodes down, `status`: 5.6 to 3.0 s |
 | The dashboard showed nothing before its first round at 100 nodes a second. | That round is quicker, and snapshots come every 4 s. | With the change above: 64 to 13 s |
 | The map drew 9,000 dashed lines, and the browser did not finish in 50 s. | It draws at most 1,500. | The page loads in 1.4 s, and a click takes 0.4 s |

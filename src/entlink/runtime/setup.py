@@ -39,7 +39,7 @@ from entlink.runtime.config.network import (
     check_network,
     check_unmistakable,
 )
-from entlink.runtime.config.network_file import mark_settled, save_network
+from entlink.runtime.config.network_file import load_network, mark_settled, save_network
 from entlink.runtime.config.vault import (
     SECRET_BYTES,
     issue_secrets,
@@ -166,7 +166,7 @@ def create_network(
             takeover.write_files(layout)
         save_network(layout, network)
         if takeover:
-            publishing.publish(layout)
+            publishing.publish(layout, edit=(load_network(layout), set()))
         mark_settled(layout)
     return layout
 

@@ -36,8 +36,8 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> Network:
             own = {name for name, at in network.parts.items() if directories.keys() & at.hosts}
         if publishing.is_draft(layout, network):
             network, data = publishing.publish(layout, edit=None if own is None else (network, own))
-        else:
-            upkeep.follow_addresses(layout, network, own)
+        elif own is None:
+            upkeep.follow_addresses(layout, network)
         _check_secrets(layout, network, own)
         held, former = network.parts_by_holder(), incarnations.former_hosts(layout, network)
         for host, directory in directories.items():

@@ -217,11 +217,12 @@ def _successor(
         incarnations.note_founders(network, latest)
         _date_secrets(network, latest, parts)
     standbys.settle(network)
-    if (replaced := upkeep.differing(places, _places(network))) or hosts != [*network.hosts]:
+    if places != _places(network) or hosts != [*network.hosts]:
         check_network(network)
         save_network(layout, network)
-    parts = None if parts is None or not (latest and latest.secret_marks) else {*parts, *replaced}
-    upkeep.follow_addresses(layout, network, parts)
+    moved = {*upkeep.differing(_places(latest) if latest else places, _places(network))}
+    upkeep.follow_addresses(layout, network, None if parts is None else moved)
+    parts = {*parts, *moved} if parts is not None and latest and latest.secret_marks else None
     keyrings, keys = load_keyrings(layout, among(places, parts)), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
@@ -256,10 +257,8 @@ def _date_secrets(network: Network, latest: Network, parts: Set[str] | None) -> 
         known = latest.links.get(name)
         link.since = known.since if known and known.devices == link.devices else number
     for name in among(network.nodes, parts):
-        node, apps = (
-            network.nodes[name],
-            latest.nodes[name].applications if name in latest.nodes else {},
-        )
+        node = network.nodes[name]
+        apps = latest.nodes[name].applications if name in latest.nodes else {}
         for app, entry in node.applications.items():
             since = apps[app].since if app in apps else number
             node.applications[app] = msgspec.structs.replace(entry, since=since)
