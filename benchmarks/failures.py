@@ -229,13 +229,16 @@ class Stage:
             for link, entry in self.network.links.items()
             if {*ends_of(link), entry.station} & {*parts} and not {*ends_of(link)} <= {*parts}
         ]
-        links = self.rng.sample(links, min(len(links), self.args.probed_links))
+        links = self.rng.sample(links, min(len(links), 2 * (count := self.args.probed_links)))
+        # A new station greets the links that ask first, so others are tried once those are back.
+        links, others = links[:count], links[count:] * ({*parts} <= {*self.network.stations})
         since_s = time.monotonic()
         act()
         gap_s = max(0.005, len(links) / 500)  # The probes must not overload a node.
         times = sorted(await asyncio.gather(*(self.probe(*each, gap_s) for each in links)))
+        times += sorted(await asyncio.gather(*(self._probe(*each, gap_s) for each in others)))
         first, median, last = (t - since_s for t in (times[0], statistics.median(times), times[-1]))
-        print(f"  {name}: {len(links)} links, {first:.2f} to {last:.2f} s, median {median:.2f}")
+        print(f"  {name}: {len(times)} links, {first:.2f} to {last:.2f} s, median {median:.2f}")
         await asyncio.sleep(1)
         self.note("from each fault until 1 s after its end", since_s)
         return last
