@@ -283,7 +283,9 @@ class Replica:
         if pace is not None:
             self._channel.send(fact, pace)
         facts.count += 1
-        is_urgent = type(fact) is Decided and self._watch(fact, facts)
+        awaited = facts.awaited, self.awaits_peer
+        is_urgent = type(fact) is Decided and self._watch(fact, facts) and 1  # which is quiet
+        facts.awaited, self.awaits_peer = awaited
         if type(fact) is Acked:
             rules.apply_flat(order.record, fact)
         else:
