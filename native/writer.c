@@ -21,7 +21,7 @@ typedef struct {
 typedef struct {
     PyObject_HEAD
     int ended_fd;
-    bool has_thread, is_quiet;
+    bool has_thread;
     sem_t wanted, ended;
     PyObject *arguments; /* They own the texts, from a `start` until its `take`. */
     int fd;
@@ -67,8 +67,7 @@ static void *work(void *argument) {
         if (!(self->status = put(self)) && self->note.size) write_note(self);
         self->took_ns = reading(CLOCK_MONOTONIC_RAW) - began_at;
         sem_post(&self->ended);
-        if (!__atomic_load_n(&self->is_quiet, __ATOMIC_SEQ_CST) || self->status)
-            eventfd_write(self->ended_fd, 1);
+        eventfd_write(self->ended_fd, 1);
     }
     return NULL;
 }
@@ -114,11 +113,6 @@ static PyObject *take(Writer *self, PyObject *waits) {
     return Py_BuildValue("iL", self->status, (long long)self->took_ns);
 }
 
-static PyObject *quiet(Writer *self, PyObject *on) {
-    __atomic_store_n(&self->is_quiet, on == Py_True, __ATOMIC_SEQ_CST);
-    return none();
-}
-
 static PyObject *new_writer(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     int ended_fd;
     if (!PyArg_ParseTuple(args, "i", &ended_fd)) return NULL;
@@ -133,7 +127,6 @@ static PyObject *new_writer(PyTypeObject *type, PyObject *args, PyObject *Py_UNU
 static PyMethodDef methods[] = {
     METHOD("start", start, METH_VARARGS),
     METHOD("take", take, METH_O),
-    METHOD("quiet", quiet, METH_O),
     {0},
 };
 

@@ -55,7 +55,6 @@ class SharedLog(metaclass=Slotted):
         self._budget = load.budget
         self.retry_at = 0
         self.syncs = 0
-        self.is_loud = self.was_quiet = False
         self.saves = Saves()
         self._urgent_since = self._waited_ns = self._told_saves_ns = 0
         self._times, self._load = load.syncs, load
@@ -104,7 +103,6 @@ class SharedLog(metaclass=Slotted):
         self._wants_sync = True
         if is_urgent:
             self._sync_at = 0
-            self.is_loud |= is_urgent is True
 
     def append(self, link: str, entry: Entry, urgent: bool) -> None:
         """An entry that is not `urgent` waits for the next sync, for a limited time.
@@ -114,7 +112,7 @@ class SharedLog(metaclass=Slotted):
         self.ledger.append(_encode((link, entry)))
         self.links[link] = None
         if urgent:
-            self._sync_at, self.is_loud = 0, True
+            self._sync_at = 0
         if type(entry) is not OrderArchived:
             self._wants_sync = True
         else:
@@ -176,7 +174,7 @@ class SharedLog(metaclass=Slotted):
         return self._began_at is not None and now - self._began_at >= patience_ns
 
     def hurry(self) -> None:
-        self._sync_at, self.is_loud = 0, True
+        self._sync_at = 0
 
     def due_at(self, now: int) -> int:
         """When to sync or to checkpoint, or to note that a write has stalled."""
@@ -242,7 +240,6 @@ class SharedLog(metaclass=Slotted):
 
     def _take_entries(self, now: int) -> None:
         self._taken, self.links, self._wants_sync = self.links, {}, False
-        self.was_quiet, self.is_loud = not (self.is_loud or self._writes_checkpoint), False
         self._followers_taken = len(self._followers)
         self._was_due_at, self._sync_at = self._sync_at, NEVER
         self._began_at, self._stalls_at = now, now + _DELAYS_ORDERS_NS
@@ -252,9 +249,6 @@ class SharedLog(metaclass=Slotted):
         """Returns whether the disk's speed has changed by much, or more of it can be read."""
         assert self._began_at is not None
         taken, self._taken = self._taken, {}
-        if disk_ns < 0:  # The sync was quiet, so only its own thread has timed it.
-            disk_ns = -disk_ns
-            self._began_at = now - disk_ns - MS // 10
         if error:
             self.links |= taken
             self._wants_sync |= bool(taken) or not self._writes_checkpoint

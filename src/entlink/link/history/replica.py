@@ -283,9 +283,7 @@ class Replica:
         if pace is not None:
             self._channel.send(fact, pace)
         facts.count += 1
-        awaited = facts.awaited, self.awaits_peer
-        is_urgent = type(fact) is Decided and self._watch(fact, facts) and 1  # which is quiet
-        facts.awaited, self.awaits_peer = awaited
+        is_urgent = type(fact) is Decided and self._watch(fact, facts)
         if type(fact) is Acked:
             rules.apply_flat(order.record, fact)
         else:

@@ -118,7 +118,7 @@ class FlatPath(metaclass=Slotted):
         after_us = self._verdicts.count(order, holder, said, _FULFILLED, now)
         self._verdicts.unrecorded[order.name] = [holder]
         decided = Decided(order.name, _FULFILLED, after_us)
-        self._replica.fold(order, decided, _TWICE)
+        self._replica.fold(order, decided, self._replica.with_sync())
         return True
 
     def _on_decided(self, decided: Decided, now: int) -> None:

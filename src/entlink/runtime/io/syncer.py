@@ -34,7 +34,6 @@ class Syncer:
         self._synced, self._did_chore = synced, did_chore
         self._thread = SideThread(loop, "syncs", self._end_job)
         self._behind_chore: Job | None = None
-        self.is_quiet = self.was_quiet = False
         self._put: tuple[Put, RealFile] | None = None
         self._writer = Writer(ended := os.eventfd(0, os.EFD_CLOEXEC))
         loop.watch(ended, self._end_put, EPOLLIN | EPOLLET)  # which saves reading it
@@ -43,11 +42,8 @@ class Syncer:
     def is_busy(self) -> bool:
         return self._put is not None or self._thread.is_busy
 
-    def start(self, job: Job, quiet: bool = False) -> bool:
+    def start(self, job: Job) -> bool:
         """Returns False if no thread could start, so that it has done the job itself."""
-        if type(job) is Put:
-            self.is_quiet = self.was_quiet = quiet
-            self._writer.quiet(quiet)
         if (
             type(job) is Put
             and type(file := job.file) is RealFile
@@ -70,8 +66,7 @@ class Syncer:
     def _end_put(self, _events: int, waits: bool = False) -> None:
         if self._put and (ended := self._writer.take(waits)):
             (put, file), self._put = self._put, None
-            self.is_quiet = False
-            self._synced(file.end(put, ended[0]), now_ns(), -ended[1] if self.was_quiet else ended[1])
+            self._synced(file.end(put, ended[0]), now_ns(), ended[1])
 
     def _end_job(self, ended: _Ended, now: int) -> None:
         was_chore, error, took_ns = ended

@@ -88,8 +88,6 @@ class NodeHost(CoreHost):
         node, udp, listener = self._node, self.udp, self._listener
         if self._loop.was_full:  # Heralds and peers' answers must not wait behind many clients.
             udp.read()
-        if self._syncer.is_quiet:
-            self._syncer._end_put(0)
         while True:
             now = now_ns()
             if listener.wake_at <= now:
@@ -97,14 +95,9 @@ class NodeHost(CoreHost):
                 now = now_ns()
             out = node.advance(now)
             self._send(out, now)
-            if out.job and not self._syncer.start(out.job, node._log.was_quiet):
+            if out.job and not self._syncer.start(out.job):
                 node.note_blocked(now_ns())
             elif not out.more:
-                if self._syncer.is_quiet and not node._log._sync_at:
-                    self._syncer._writer.quiet(False)
-                    self._syncer.is_quiet = False
-                    self._syncer._end_put(0)
-                    continue
                 return out.wake_at if out.wake_at < listener.wake_at else listener.wake_at
 
     def reload(self) -> None:
