@@ -80,4 +80,4 @@ Sampling cold cores found no function of ours above 1.5%, apart from those that 
 
 What is left, by size, is the fixed cost of 20 wake-ups, the admission at about 900 µs, and the heralds at 240 µs each beyond their wake-up.
 
-With the other changes of this release, two runs beside 0.5.0 on `tidewater --scale 0.08` took 0.91 of its cores, with the new recorder, and 0.88 of its nodes' time for an order.
+With the other changes of this release, two runs beside 0.5.0 on `tidewater --scale 0.08` took 0.91 of its cores, with the new recorder, and 0.88 of its nodes' time for an order. [A later attempt](node-cost.md) has a finer ledger.

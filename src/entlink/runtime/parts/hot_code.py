@@ -1,7 +1,7 @@
 """Puts the code that orders run side by side in memory, before a parent forks its parts.
 
 A part wakes with cold caches, and then mostly waits for its functions, their code and their
-constants. Importing scatters those over thousands of pages. journal/flat-path.md has the gain.
+constants. Importing scatters those over thousands of pages. journal/node-cost.md has the gain.
 """
 
 import gc
