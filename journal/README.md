@@ -96,6 +96,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)
 - [What a node's process costs around its core](host-cost.md)
+- [The nodes' CPU time for a stored order](node-cost.md)
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
 - [A lean turn](lean-turn.md)
 - [The hand-over's path, and a station's wake-ups](hand-over-path.md)

@@ -1,7 +1,10 @@
 # The nodes' CPU time for a stored order
 
 **The problem.** The metro should take 0.6 of release 0.5.0's cores, with no more memory. It took 0.9, with 4% more memory, and nodes are 78% of it.
-**Memory now meets its target, and the CPU time does not.** One change gained about 5% of the nodes' time and 8% of the memory. The redesign that we expected most from gained 4%, and stayed out.
+**The CPU time still misses its target.** One change gained about 5% of the nodes' time and 8% of the memory. The redesign that we expected most from gained 4%, and stayed out.
+
+With the other changes of this release, three runs beside 0.5.0 took 0.83, 0.80 and 0.85 of its nodes' time for an order, and 0.88, 0.85 and 0.90 of its service's. They were of 16 s at a scale of 0.06, on three cores and a real disk.
+So small a network took 7% more memory than with 0.5.0. The whole metro took 5,050 MB, where 0.5.0 took 5,300 in other runs.
 
 ## The ledger
 
