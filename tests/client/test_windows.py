@@ -14,6 +14,7 @@ import entlink
 from entlink.cli import main
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.open_bugs import fails_if
 
 HOUR = timedelta(hours=1)
 NOON = (datetime.now(UTC) + 48 * HOUR).replace(hour=12, minute=0, second=0, microsecond=0)
@@ -108,6 +109,22 @@ def test_every_kind_of_order_names_its_window_and_can_wait_for_it(cluster):
         entlink.AsyncClient(cluster.credential(*who)) for who in (("b", "alice"), ("a", "bob"))
     )
     asyncio.run(asyncio.wait_for(scene(*clients), PATIENCE_S))
+
+
+def test_no_order_waits_for_a_window_that_opens_after_its_deadline(alice):
+    window = alice.reserve("a", **SMALL, start=NOON, end=NOON + HOUR)
+    with pytest.raises(entlink.Refused, match="window_closed"):
+        alice.create_keep("a", "bob", **TERMS | {"deadline_ms": 3_600_000}, window=window)
+
+
+@fails_if("is_removed", "the client asks only the links that the node still has")
+def test_all_windows_of_an_id_are_found(cluster, alice, run, is_removed):
+    alice.reserve("a", **SMALL, start=NOON, end=NOON + HOUR, id="noon")
+    if is_removed:
+        run("link", "remove", "a:b")
+        cluster.supervisor.reload()
+        eventually(lambda: alice.windows(peer="a")[0].ended)
+    assert alice.windows("noon") == alice.windows(peer="a")
 
 
 def test_the_commands_reserve_list_record_and_cancel(run):

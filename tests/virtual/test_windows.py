@@ -11,6 +11,7 @@ from entlink.model.windows import MAX_WINDOWS, Window
 from entlink.wire import client_messages as wire
 from entlink.wire import queries
 from entlink.wire.records import WindowsChanged
+from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
 from tests.support.windows import DAY_S, HOUR_S, Desk, network, other
@@ -169,6 +170,20 @@ def test_windows_and_their_endings_outlive_a_fault(place, victim, action):
     cluster.inject("wipe", other(victim), for_s=0.2)
     cluster.run(2)
     assert listed(cluster, "a") == windows and answer(cluster, node) == "fulfilled"
+
+
+@fails_if("are_both_old", "the nodes do not ask the record store about windows")
+def test_a_cancelled_window_stays_so_after_old_disks(are_both_old):
+    cluster = network(stores=1)
+    desk = Desk(cluster)
+    (window,) = desk.reserve(**TOMORROW).windows
+    cluster.run(3)
+    desk.cancel(window.name)
+    cluster.run(3)
+    for node in "ab" if are_both_old else "a":
+        cluster.inject("rollback", node, for_s=0.2, value=4.5)
+    cluster.run(8)
+    assert [each.ended for each in listed(cluster, "a")] == [Reason.CANCELLED]
 
 
 @pytest.mark.parametrize("node", "ab")

@@ -116,6 +116,9 @@ class Patience:
                         if has_waited and is_late:
                             break
                         raise
+                    is_too_far = self._clock() + retry_ms * MS > waiter.last_try_at
+                    if is_too_far and refusal.reason is Reason.WINDOW_CLOSED:
+                        raise  # Its start is no estimate.
                     line.refusal = refusal
                 is_prompt, first_refused = False, first_refused or self._clock()
                 least_ns = (self._clock() - first_refused) // _BACKOFF
