@@ -112,9 +112,9 @@ def test_every_kind_of_order_names_its_window_and_can_wait_for_it(cluster):
 
 
 def test_no_order_waits_for_a_window_that_opens_after_its_deadline(alice):
-    window = alice.reserve("a", **SMALL, start=NOON, end=NOON + HOUR)
+    window = alice.reserve("c", **SMALL, start=NOON, end=NOON + HOUR)
     with pytest.raises(entlink.Refused, match="window_closed"):
-        alice.create_keep("a", "bob", **TERMS | {"deadline_ms": 3_600_000}, window=window)
+        alice.create_keep("c", "bob", **TERMS | {"deadline_ms": 3_600_000}, window=window)
 
 
 @fails_if("is_removed", "the client asks only the links that the node still has")

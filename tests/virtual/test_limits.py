@@ -92,14 +92,15 @@ def test_a_flood_of_short_orders_gets_about_what_its_share_has_left(terms, booke
     assert orders[-1].outcome or orders[-1].declined.limit == "max_share"
 
 
-def _pairs_of_a_flood(terms, rival):
+def _pairs_of_a_flood(terms, rival, window=""):
     """The part of the link that an application limited to a tenth gets, with four orders open."""
     cluster, orders = Cluster([link(success_prob=1e-4)], ["app", "other"]), []
     limit(cluster, "b", max_share=0.1)
     assert not rival or answer(cluster, "b", rival, "other") is None
+    assert not window or Desk(cluster, "b").reserve(window, 0.09 * RATE, 1).windows
     for _ in range(400):
         if sum(not (each.outcome or each.declined) for each in orders) < 4:
-            orders.append(cluster.app("b").order("a", terms))
+            orders.append(cluster.app("b").order("a", terms, window=window))
         cluster.run(0.05)
     return sum(each.outcome is not None for each in orders) * terms.pairs / (20 * RATE)
 
@@ -108,6 +109,11 @@ def _pairs_of_a_flood(terms, rival):
 def test_later_deadlines_let_a_flood_run_ahead_only_on_an_idle_link(terms):
     assert _pairs_of_a_flood(terms, None) > 0.5
     assert 0.07 < _pairs_of_a_flood(terms, LONG["measured"](0.1)) < 0.14
+
+
+@pytest.mark.parametrize("terms", [key(20, 6000), Terms("keep", 20, 0.7, 6000, hold_ms=1)])
+def test_nor_does_a_window_let_it_past_its_share(terms):
+    assert 0.07 < _pairs_of_a_flood(terms, LONG["measured"](0.1), "w") < 0.14
 
 
 def test_a_new_limit_evicts_nothing_even_after_a_restart():

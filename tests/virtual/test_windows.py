@@ -177,12 +177,11 @@ def test_a_cancelled_window_stays_so_after_old_disks(are_both_old):
     cluster = network(stores=1)
     desk = Desk(cluster)
     (window,) = desk.reserve(**TOMORROW).windows
-    cluster.run(3)
-    desk.cancel(window.name)
-    cluster.run(3)
     for node in "ab" if are_both_old else "a":
-        cluster.inject("rollback", node, for_s=0.2, value=4.5)
-    cluster.run(8)
+        cluster.inject("rollback", node, for_s=0.2, value=6)
+    cluster.run(0.5)
+    desk.cancel(window.name)
+    cluster.run(15)
     assert [each.ended for each in listed(cluster, "a")] == [Reason.CANCELLED]
 
 

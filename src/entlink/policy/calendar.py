@@ -256,11 +256,16 @@ class Calendar:
     def charge_head_start(self, job: Job, now: int) -> None:
         """A long job that leaves early frees its claim. What it took from others stays owed."""
         terms, jobs = job.terms, [*self._queue.by_job, *self._bookings.lines]
-        if job.window or terms.deadline_ns <= BOOKING_NS or job not in jobs:
+        if terms.deadline_ns <= BOOKING_NS or job not in jobs:
             return
         ahead = terms.pairs * (job.deadline - now) / terms.deadline_ns - job.remaining
-        if any(other.flow != job.flow for other in jobs) and (rate := self._bookings.rate_of(job)):
-            self._meters[job.flow].owed_ns += max(ahead, 0) / rate
+        rate = self._bookings.rate_of(job)
+        if ahead <= 0 or not rate or all(other.flow == job.flow for other in jobs):
+            return
+        if job.window:
+            job.window.keep_claim(ahead / rate, job.deadline, now)
+        else:
+            self._meters[job.flow].owed_ns += ahead / rate
 
     # Windows
 
@@ -297,6 +302,7 @@ class Calendar:
                 return False
         if part:
             ends = now + terms.period_ns * terms.periods if terms.periods else job.deadline
+            free -= sum([each for at, each in window.spent.items() if at > now])
             return part <= free and ends <= window.ends + self._slices.lag_ns(now)
         needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
         return now + needs_ns <= job.deadline

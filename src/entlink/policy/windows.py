@@ -46,6 +46,14 @@ class Slice:
     tightest_ns: int = _AHEAD_NS
     tight_until: int = 0
     """It has had an order with a deadline of `tightest_ns`, and expects more until then."""
+    spent: dict[int, float] = field(default_factory=dict)
+    """By their ends, the parts that a limited flow's long orders have used ahead of time."""
+
+    def keep_claim(self, time_ns: float, ends: int, now: int) -> None:
+        """Ends are rounded down by up to an eighth of the time left, so that few are kept."""
+        coarse = max((ends - now).bit_length() - 4, 0)
+        self.spent, at = {k: v for k, v in self.spent.items() if k > now}, ends >> coarse << coarse
+        self.spent[at] = self.spent.get(at, 0) + time_ns / (ends - now)
 
 
 class Slices:
