@@ -140,7 +140,7 @@ class Load(metaclass=Slotted):
         if is_late := self._overdraft_ns(True, min(saved_turns, SAVED_TURNS), now) > 0:
             for capacity in *self._capacities, *self._capacities[1:]:  # A machine has both ends.
                 capacity.ask(gaps_of(ticket), now)
-            self.follow_pace(now)
+            self._follow_pace(now)
         return is_late
 
     def order_came(self, ticket: Ticket, is_own: bool, now: int) -> int:
@@ -156,7 +156,7 @@ class Load(metaclass=Slotted):
         for capacity in self._capacities:
             if now < capacity.cells[WATCHED_TO]:
                 capacity.ask(gaps_of(ticket), now)
-        self.follow_pace(now)
+        self._follow_pace(now)
         return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
 
     def review_stalls(self, now: int) -> None:
@@ -202,10 +202,14 @@ class Load(metaclass=Slotted):
             for capacity in watched:
                 capacity.spend((spent_ns - self._spent_ns) * self._is_watching, now)
             self._is_watching, self._read_at, self._spent_ns = bool(watched), now, spent_ns
-            self.follow_pace(now)
+            self._follow_pace(now)
         return self._is_watching
 
-    def follow_pace(self, now: int) -> None:
+    def look_for_the_end(self, now: int) -> None:
+        if self.strain.gap_ns and not self._machine.pace(now)[0]:
+            self._follow_pace(now)
+
+    def _follow_pace(self, now: int) -> None:
         """Until the last turn that it may have named is over, the node looks out for the end."""
         own, shared, old = self._own.pace(now), self._machine.pace(now), self.strain
         if not (own[2] or shared[2] or old.delay_ns):

@@ -97,7 +97,7 @@ class Ration:
         self.theirs = CALM if is_calm and not strain.stalls.part else strain
         self._shares_machine = self._load.is_own_machine(strain.machine)
         if self._shares_machine:
-            self._load.follow_pace(now)
+            self._load.look_for_the_end(now)
         if strain.gap_ns and self._last:  # That order's place in the peer's calendar is now known.
             self._began_at = self._began_at or now
             self._take_turn(*self._last, max(strain.gap_ns, self._load.strain.gap_ns))
