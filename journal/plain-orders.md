@@ -1,6 +1,6 @@
 # What admission costs, and what is left
 
-**The problem.** Admission was the largest single step of an order, at about 900 µs. The aim was 250. **We got a tenth off the whole, and a third off the policy's usual case.**
+**The problem.** Admission was the largest single step of an order, at about 900 µs. The aim was 250. **We got only 7% off the whole, and a fifth off the policy's usual case.**
 
 ## The ledger
 
@@ -32,6 +32,7 @@ The usual order ran 215 Python calls and 6,600 bytecodes, so a cold bytecode cos
 | A kind of order keeps its plan, and an empty queue is not searched. | |
 
 They were measured together, beside 55c7cffb on the same cores. The policy's median fell from 209 to 166 µs, and the whole step's from 611 to 572. A herald's part fell from 82 to 70 µs. At `--load 10` no gain showed above the noise.
+Two runs of `side_by_side` on `tidewater --scale 0.08` gave 0.98 and 0.95 of the nodes' time for an order, which is about that tool's noise.
 Of 300 seeded traces, 297 were the same to the nanosecond. The other three differed in the seventh digit of a chance. tests/policy/test_short_cuts.py compares both ways.
 
 ## What lost

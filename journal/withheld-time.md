@@ -3,7 +3,7 @@
 **The problem.** When a host withheld 18% of the CPU time, `town` failed 2% of its orders, which were told 0.999. A link's delays ignore their worst samples and have a short tail.
 So a stall of 10 ms in one hand-over of twenty never shows in them, and a link of the metro has too few orders to learn it from failures.
 
-All figures are from virtual time. In the main case, each process of `tidewater` has its own CPU, which the host takes for 5% of the time, in stalls of 10 ms on average.
+The figures are from virtual time unless the text says otherwise. In the main case, each process of `tidewater` has its own CPU, which the host takes for 5% of the time, in stalls of 10 ms on average.
 
 ## The design
 
@@ -12,13 +12,26 @@ A plan adds that risk to its chance. It also takes the youngest pairs, lets lone
 
 | Case | Failed and stated, before | After | Fulfilled, before and after |
 |---|---|---|---|
-| `tidewater --scale 0.15`, 14 s, three seeds | 105 and 15 | 48 and 40 | 92%, 79% |
-| The same at scale 0.04, for 30 s | 49 and 10 | 40 and 22 | 93%, 89% |
-| Two CPUs that lose a third of their time; pairs last 30 ms | 127 and 80 | 109 and 116 | 44%, 43% |
-| The same with 40 quiet links | 23 and 1.5 | 32 and 13 | 96%, 97% |
+| `tidewater --scale 0.15`, 14 s, three seeds | 105 and 15 | 50 and 39 | 92%, 77% |
+| The same at scale 0.04, for 30 s, with a draft | 49 and 10 | 40 and 22 | 93%, 89% |
+| Two CPUs that lose a third of their time; pairs last 30 ms | 127 and 80 | 100 and 132 | 44%, 44% |
+| The same with 40 quiet links | 23 and 1.5 | 32 and 12 | 96%, 95% |
 | A hub that loses a quarter of its core, in stalls of 3 ms | 23 and 8.7 | 16 and 9.5 | 99.7%, 99.8% |
 
 **The price is refusals.** Sets whose pairs last 50 ms have a true risk of about 5% in the main case, and are now refused at the default confidence. A small machine has few timers, learns slowly, and still states about half of the risk.
+
+## On a full machine
+
+The first version refused for stalls there too. These are three runs each of `tidewater --load 10` on 32 real cores, in turn, with folders in memory.
+
+| | Stored orders a second | Kept | Failed and stated |
+|---|---|---|---|
+| Without the stalls | 2,155, 2,546, 2,778 | 99.12, 99.34, 99.42% | 170 and 139; 148 and 196; 144 and 234 |
+| Refusing for them | 2,511, 2,460, 2,517 | 99.49, 99.42, 99.58% | 113 and 188; 133 and 207; 97 and 206 |
+
+The host disturbed the first two runs of the upper row. On a quiet host, refusing cost a tenth of the goodput, nearly all in sets, and the chances were true without it. Five pairs on eight cores lost 7%. A calm metro showed no difference.
+A full machine's one delay already allows for some of those waits, and we could not tell how many. Ignoring stalls under three times that delay, or taking the greater of the two risks, understated the two CPUs' failures again: 105 against 68, and 106 against 80.
+So where the CPU is short, stalls now lower the stated chance, down to the confidence, and only the delays refuse an order. We did not repeat the runs on 32 cores with that rule.
 
 ## What failed
 

@@ -424,7 +424,7 @@ class Admission(Schedule):
         entry.allowance = max(min(wanted, chance - confidence), 0)
         if flow.ended < _TRIED_AFTER:  # This refuses no order, as only orders can settle the doubt.
             chance *= 1 - plan.untried_miss
-        chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
+        chance = min(max(chance - plan.doubt - entry.allowance, confidence), MOST_CONFIDENT)
         if is_free:
             return Judgement(chance, None, entry, changes)
         if takes_the_reserve(self, entry, now):

@@ -101,6 +101,9 @@ class Plan:
     """A short order's opening and closing are means, and this is the spread of their sum."""
     closing_spread_ns: int = 0
     """So much sooner than usual the closing can be over."""
+    doubt: float = 0.0
+    """The risk of stalls where the CPU is short. The delays then allow for an unknown part of
+    that, so it lowers the stated chance and refuses no order."""
     alone: Work = field(init=False)
     may_hoard: bool = field(init=False)
     """A long order that renews its holds would keep the memory full, unless it is rationed."""
@@ -382,19 +385,20 @@ def _plan(
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
+    grants, lost = math.ceil(terms.pairs / grant), 0.0
     if stalls.part:  # One stall can hold up several heralds.
         # Most of the processes have just run, if the pairs are ready when the order comes.
         ready = (1 - law.risk(0, 0, math.inf)) * (keeps_warm and worth > TIGHT)
-        miss += lost_to_stalls(stalls, source, batch, usable_ns, life_ns) * (1 - ready / 2)
-        miss += stalls.later_than(left_ns - law.left()[0])
+        lost = lost_to_stalls(stalls, source, batch, usable_ns, life_ns) * (1 - ready / 2)
+        lost = (lost + stalls.later_than(left_ns - law.left()[0])) * grants
         stalls_met = terms.pairs / source.rate_beside(source.qubits / 2) / stalls.mean_ns
-        late += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1) / heralds
+        lost += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1)
     return Plan(
         source,
         terms.pairs,
         recipe,
         is_set,
-        min(miss * math.ceil(terms.pairs / grant) + late * heralds, 1.0),
+        min(miss * grants + late * heralds + lost * (not delays.is_cpu_short), 1.0),
         kept_ns(terms, delays),
         opening_ns,
         closing_ns,
@@ -409,6 +413,7 @@ def _plan(
         worth=worth,
         spread_ns=spread_of_steps_ns,
         closing_spread_ns=delays.closing.spread_ns,
+        doubt=min(lost, 1.0) * delays.is_cpu_short,
     )
 
 

@@ -113,8 +113,7 @@ class Timings:
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
-        is_stalling = with_stalls and strain.waits.slow_ns
-        if is_stalling and not strain.stalls.part:  # Else the plan allows for them.
+        if is_stalling := with_stalls and strain.waits.slow_ns:
             herald = slower(herald, strain.waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
