@@ -1,7 +1,8 @@
 """entlink works within etcd's limits, and an edit that etcd refuses leaves nothing behind."""
 
 import random
-from contextlib import ExitStack
+import shutil
+from contextlib import ExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -9,13 +10,14 @@ from msgspec.structs import replace
 from entlink.runtime.config import changes, pieces
 from entlink.runtime.config.addresses import free_ports
 from entlink.runtime.config.board import Board, HostReport, Version
-from entlink.runtime.config.etcd import Etcd, EtcdRefused, Put, _range
+from entlink.runtime.config.etcd import Etcd, EtcdDown, EtcdRefused, Put, _range, _tokens
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import ApplicationEntry, Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
 from entlink.wire import header
-from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S
+from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import command
 from tests.support.sites import AN_HOUR, A, B, start_etcd
 
@@ -235,6 +237,35 @@ def test_an_etcd_that_asks_for_a_user_can_be_used(site, tmp_path, capsys):
     assert "4 of 4 hosts have" in site.said(capsys, "app", "add", "carol", "c", status=0)
     site.lose(B)
     assert "etcd" not in site.said(capsys, "status")
+
+
+def test_a_user_logs_in_again_after_etcd_has_gone_back(tmp_path):
+    (layout := Layout(tmp_path)).etcd_user.parent.mkdir()
+    layout.etcd_user.write_text("root:secret")
+    with start_etcd(tmp_path / "etcd") as server:
+        etcd = Etcd(layout, [server.url], 2)
+        etcd._post("/auth/user/add", name="root", password="secret")
+        etcd._post("/auth/role/add", name="root")
+        etcd._post("/auth/user/grant", user="root", role="root")
+        etcd.change([Put("key", b"old")], {})
+        etcd._post("/auth/enable")
+        server.kill()
+        shutil.copytree(server.data, tmp_path / "old")
+        server.start()
+        for _ in range(50):
+            etcd.change([Put("key", b"new")], {})
+        _tokens.clear()  # The next token comes after those writes.
+        assert etcd.get("key") == b"new"
+        server.kill()
+        shutil.rmtree(server.data)
+        (tmp_path / "old").rename(server.data)
+        server.start()
+
+        def value():
+            with suppress(EtcdDown):
+                return etcd.get("key")
+
+        assert eventually(value) == b"old"
 
 
 def test_status_names_a_user_that_may_only_read(site, capsys):

@@ -47,8 +47,10 @@ _ASKS_FOR_LOGIN = "user name is empty", "invalid auth token", "auth store is old
 
 _failed_at_s: dict[str, float] = {}
 """By URL, when each member last failed any client of this process."""
-_tokens: dict[tuple[str, ...], str] = {}
-"""By URL, user and password. A login takes etcd a tenth of a second."""
+_tokens: dict[tuple[str, ...], tuple[str, float]] = {}
+"""By URL, user and password, with when each last worked. A login takes etcd a tenth of a second."""
+_TOKEN_FAILS_FOR_S = 3.0
+"""A token is given up after this, since a restored etcd never answers one from its future."""
 
 
 class EtcdDown(NetworkError):
@@ -204,16 +206,21 @@ class Etcd:
         if not exists(self._user_file):
             return request(client)
         headers, user = client.session.headers, read_user(self._user_file)
-        if token := _tokens.get(key := (url, *user.values())):
+        token, worked_at_s = _tokens.get(key := (url, *user.values()), (None, 0.0))
+        headers.pop("Authorization", None)
+        if token and _failed_at_s.get(url, 0) < worked_at_s + _TOKEN_FAILS_FOR_S:
             headers["Authorization"] = token
         try:
-            return request(client)
+            answer = request(client)
+            if token and _tokens[key][0] == headers.get("Authorization"):
+                _tokens[key] = token, time.monotonic()
+            return answer
         except Etcd3Exception as error:
             if not any(words in _words_of(error) for words in _ASKS_FOR_LOGIN):
                 raise
         headers.pop("Authorization", None)
-        answer = client.post(client.get_url("/auth/authenticate"), json=user)
-        headers["Authorization"] = _tokens[key] = answer["token"]
+        token = client.post(client.get_url("/auth/authenticate"), json=user)["token"]
+        headers["Authorization"], _tokens[key] = token, (token, time.monotonic())
         return request(client)
 
 
