@@ -42,4 +42,4 @@ connected holder; so does a holder that the node itself dismissed.
 The price is that when a client dies together with its node, the receiver of a sealed order hears
 `unconfirmed` after 60 s and not 3 s. The audit waits as long in that case, and no longer excuses
 `unconfirmed` for a 3 s pause across a restart. No finite wait is enough for every pause; the
-[guarantees](../docs/guarantees.md#3-one-outcome-by-the-deadline) give the interleaving.
+[rare cases](../docs/limits.md#rare-cases) give the interleaving.

@@ -24,7 +24,7 @@ states in a few seconds. It then leaves out each rule in turn.
 | A move back revives a disk only if its successor never served. | The revived disk lacks what the successor had. |
 
 The model also copies the archive after the link serves. The product [does so too](late-archive.md), unless the archive is small or the disk is old. A booting host's questions and moves back that
-need no operator came with [take-over](take-over.md). Without etcd, the seventh and eighth rules are [limits](../docs/guarantees.md#when-nodes-move) that the operator keeps. Stations,
+need no operator came with [take-over](take-over.md). Without etcd, the seventh and eighth rules are [limits](../docs/limits.md#when-nodes-move) that the operator keeps. Stations,
 clients and the operator's word are not modelled. The draw `moves` of the seed search runs them in the product.
 
 ## Noticing a host that was edited by hand

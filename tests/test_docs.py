@@ -1,16 +1,17 @@
 """The code in the README and the manual runs, and their tables are complete."""
 
+import csv
 import re
 import shlex
 import signal
 import subprocess
 import sys
 import typing
+from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
-import pytest
 
 from entlink import Reason
 from entlink.wire import client_messages as wire
@@ -29,10 +30,12 @@ def blocks(name):
 
 def shell(line, folder, jobs):
     """Run a line, and return its output. One that ends in `&` runs on, once it is ready."""
-    program, *arguments = shlex.split(line.removesuffix("&"))
+    program, *arguments = shlex.split(line.removesuffix("&"), comments=True)
     command = [*PROGRAMS[program], *arguments]
     if not line.endswith("&"):
-        return subprocess.check_output(command, cwd=folder, text=True)
+        done = subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, text=True, check=False)
+        assert done.returncode == (1 if line.endswith("# exits with 1") else 0), (line, done.stdout)
+        return done.stdout
     job = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True)
     jobs.enter_context(job)
     jobs.callback(job.send_signal, signal.SIGTERM)
@@ -49,29 +52,61 @@ def test_the_readme_orders_pairs(tmp_path):
     assert output.endswith("fulfilled\n")
 
 
-def test_the_tutorial_works_from_an_empty_folder(tmp_path):
-    output = ""
+def follow(guide, folder):
+    """Save a guide's files and run its commands, and return what each line printed, by its text."""
+    printed = defaultdict(str)
     with ExitStack() as jobs:
-        for language, text in blocks("docs/tutorial.md"):
+        for language, text in blocks(guide):
             if language == "csv":
                 assert text == (ROOT / "examples" / "links.csv").read_text()
-                (tmp_path / "links.csv").write_text(text)
+                (folder / "links.csv").write_text(text)
             elif language == "python":
-                (tmp_path / text.split()[1]).write_text(text)
+                (folder / text.split()[1]).write_text(text)
             elif language == "sh":
-                output += "".join(shell(line, tmp_path, jobs) for line in text.splitlines())
-    assert output.count("fulfilled") == 3
-    assert re.search(r"period \d+ \[", output) and "2000 outcomes" in output
-    assert re.search(r"refused: hopeless.*\n0\.\d+ for \d+ stored pair", output)
+                for line in text.splitlines():
+                    printed[line] += shell(line, folder, jobs)
+    return printed
 
 
-@pytest.mark.parametrize(("name", "orders"), [("docs/client.md", 3), ("docs/resuming.md", 1)])
-def test_a_reference_page_runs_as_one_program(cluster, tmp_path, name, orders):
+def test_the_guide_to_applications_works_from_an_empty_folder(tmp_path):
+    printed = follow("docs/applications.md", tmp_path)
+    assert printed["python keep.py"].endswith("fulfilled\n")
+    assert re.search(r"period \d+ \[", printed["python loop.py"])
+    assert printed["python stream.py"] == 2 * "2000 outcomes, fulfilled\nA look-up says fulfilled\n"
+    refusal = r"refused: hopeless.*\n0\.\d+ for \d+ stored pair"
+    assert re.search(refusal, printed["python hopeless.py"])
+    assert printed["python burst.py"].split() == 6 * ["fulfilled"]
+    assert printed["python window.py"].endswith("In the window: fulfilled\n")
+    assert printed["python voids.py"] == "100 pairs are at both ends\n"
+
+
+def test_the_guide_to_networks_works_from_an_empty_folder(tmp_path):
+    printed = follow("docs/network.md", tmp_path)
+    output = "".join(printed.values())
+    for result in (
+        "a/alice/job-1 fulfilled",
+        "health  ok",
+        "It was refused because the link has too few qubits",
+        "share 0.3, duration 12 h",
+        "a:b is drained, and makes no attempts.",
+        "c serves again.",
+        "c has caught up.",
+    ):
+        assert result in output
+    assert "refused: too_few_qubits" in printed["entlink refusals alice"]
+    assert "a/key/night" in printed["entlink windows"]
+    bill = csv.DictReader(printed["entlink usage --app alice --per month --csv"].splitlines())
+    assert [(row["state"], row["fulfilled"], row["pairs"]) for row in bill] == [
+        ("complete", "1", "4")
+    ]
+
+
+def test_the_page_on_resuming_runs_as_one_program(cluster, tmp_path):
     (tmp_path / "network").symlink_to(cluster.layout.directory)
-    code = "".join(text for language, text in blocks(name) if language == "python")
+    code = "".join(text for language, text in blocks("docs/resuming.md") if language == "python")
     (tmp_path / "reference.py").write_text(code)
     with ExitStack() as jobs:
-        shell(f"entlink receive --as b/bob --orders {orders} &", tmp_path, jobs)
+        shell("entlink receive --as b/bob --orders 1 &", tmp_path, jobs)
         assert shell("python reference.py", tmp_path, jobs).endswith("fulfilled\n")
 
 
@@ -102,3 +137,19 @@ def test_the_transcript_is_valid():
     types = {">": wire.Request, "<": wire.Event}
     lines = [msgspec.json.decode(line[2:], type=types[line[0]]) for line in transcript.splitlines()]
     assert isinstance(lines[-1], wire.Recorded)
+
+
+def test_every_link_of_the_manual_has_its_target():
+    pages = [ROOT / "README.md", ROOT / "CHANGELOG.md", ROOT / "journal" / "README.md"]
+    broken = []
+    for source in (*pages, *(ROOT / "docs").glob("*.md")):
+        for path, anchor in re.findall(r"\]\(([^):#]*)#?([^):]*)\)", source.read_text()):
+            target = source.parent / path if path else source
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                broken.append((source.name, path, anchor))
+    assert broken == []
+
+
+def anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}

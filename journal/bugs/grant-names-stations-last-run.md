@@ -11,4 +11,4 @@
 **Test.** `test_a_new_station_rules_out_a_grant_that_was_made_before_its_first_report` in tests/virtual/test_needless_doubt.py.
 
 **Wrong guess.** The seed still failed with that fix. Its greetings had been lost, so both ends were still in their sessions with the dead run. They cannot tell that from a run which bound the grant, heralded one end, and then died.
-So that doubt is a [limit](../../docs/guarantees.md#when-nodes-restart), and the audit was wrong to forbid it. It now allows 2 s after a station's restart, as it already did after a node's.
+So that doubt is a [limit](../../docs/limits.md#when-nodes-restart), and the audit was wrong to forbid it. It now allows 2 s after a station's restart, as it already did after a node's.

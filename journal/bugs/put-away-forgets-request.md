@@ -4,6 +4,6 @@
 
 **Cause.** The two admissions have different numbers, and only the request's `submitted` shows that they are one order. The small record of a finished order lacked it.
 
-**Fix.** The record keeps it. The bound on those records is a [limit](../../docs/guarantees.md#when-both-ends-lose-their-disks) of any bounded memory.
+**Fix.** The record keeps it. The bound on those records is a [limit](../../docs/limits.md#when-both-ends-lose-their-disks) of any bounded memory.
 
 **Test.** tests/virtual/test_admitted_twice.py.

@@ -1,4 +1,4 @@
-"""Each limit on input in docs/guarantees.md, at the limit and just past it."""
+"""Each limit on input in docs/limits.md, at the limit and just past it."""
 
 import sys
 from collections import Counter

@@ -83,7 +83,7 @@ def test_a_later_backup_brings_back_the_outcomes_that_were_not_reported_lost(is_
         reader.close()
     restores.restore(cluster, later, "b")
     read = restores.resumed(cluster, "b")
-    if is_read_first:  # docs/guarantees.md states this limit.
+    if is_read_first:  # docs/limits.md states this limit.
         assert not set(read) & set(unsaved["b"][:so_far])
     else:
         assert read[: len(unsaved["b"])] == unsaved["b"]
