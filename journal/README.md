@@ -3,30 +3,48 @@
 Each file records one design decision: the problem, the options with their figures, and what failed. The files use the names that the
 source had at the time, and the [manual](../README.md#manual) describes today's product. The bugs have [their own index](bugs/README.md).
 
+## The twenty decisions that matter most
+
+Read these first, in this order. [Where the time goes](where-the-time-goes.md) then shows what is left to gain, and the later sections list every other file.
+
+| Decision | The question that it settles |
+|---|---|
+| [Grant or direct](grant-or-direct.md) | Should the two ends agree on a pair before it exists, or after its herald? |
+| [A straight-line core](straight-core.md) | How few steps can an ordinary order take? |
+| [Who decides an order's outcome](outcomes.md) | Who can say by the deadline how an order ended, if its node is dead? |
+| [Ticket books: the rules](tickets.md), and [their model](tickets_model.py) | How can a short order be acknowledged without waiting for a disk? |
+| [Two old disks, and a failure that only some had heard](old-disks.md) | What may be said of an order when both disks may be old? |
+| [A clock that is not slewed](clocks.md) | Which clock can a time limit rest on? |
+| [One admission rule](admission.md) | Which orders does a link take, and with what chance? |
+| [Late answers, in the order of arrival](late-answers.md) | How does an overloaded link stay near its capacity? |
+| [One calendar, windows and limits](calendar.md) | How are long orders, windows and limits promised together? |
+| [One pace for a full machine](one-pace.md) | What does a node do when the CPU runs out? |
+| [Test pairs](test-pairs.md) | How does a link notice that its pairs have got worse? |
+| [How messages cross the network](channel.md) | Why do nodes not talk over TCP? |
+| [Why the channel is in C](native.md) | Which code is not in Python, and why? |
+| [How a node makes records durable](storage.md) | What does a node write, and when does it sync? |
+| [One row for each order, in a store with a twin](record-store.md) | How is each order billed once? |
+| [One node in several workers](workers.md) | How does a node with many links use many cores? |
+| [Moving a node without serving a link twice](moves.md) | What stops a host that returns from serving a link again? |
+| [Taking over from a lost host](take-over.md) | How do links serve again with no operator, and what is etcd needed for? |
+| [Searching seeds](seed-search.md) | How are the promises tested under any interleaving of faults? |
+| [The independent check](independent-check.md) | What finds the faults that the audit is blind to? |
+
 ## The protocol
 
-- [A straight-line core](straight-core.md)
-- [Grant or direct](grant-or-direct.md)
 - [Holes in the hand-over on the herald](grant-holes.md)
 - [A set timer in the devices](set-timer.md)
-- [Ticket books: the rules](tickets.md), and [their model](tickets_model.py)
 - [Orders on tickets, and the flat path](flat-path.md)
-- [Who decides an order's outcome](outcomes.md)
-- [Two old disks, and a failure that only some had heard](old-disks.md)
 - [Deadlines that no clock remembers, and holders that only seem lost](lost-time.md)
 - [What is left of the bugs about outcomes, and why](limits-of-outcomes.md)
-- [A clock that is not slewed](clocks.md)
 - [Standing orders](standing-orders.md)
 - [Groups, and named starts](groups.md)
 - [Orders that wait, and groups that go on](waiting.md)
-- [How messages cross the network](channel.md)
 - [The client library](client.md)
-- [How a node makes records durable](storage.md)
 - [One table for outcomes](stages.md)
 - [One seat at each end](seats.md)
 - [One writer for the disk](one-writer.md)
 - [A group's round is chosen before anybody gets its set](choosing-a-round.md)
-- [One row for each order, in a store with a twin](record-store.md)
 - [How the nodes feed and consult the record store](shipping-records.md)
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
@@ -59,14 +77,11 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Stops and moves as wishes that hosts carry out](wishes.md)
 - [When a host may start without etcd](start-without-etcd.md)
 - [Lending the reserve](lending-the-reserve.md)
-- [One calendar, windows and limits](calendar.md)
 - [Room for named starts, and beside them](room-for-named-starts.md)
 - [A model of moves to new standbys](standbys_model.py)
 
 ## Admission and physics
 
-- [One admission rule](admission.md)
-- [Late answers, in the order of arrival](late-answers.md)
 - [Where a full link's time goes](lost-link-time.md)
 - [The chances of short stored orders](short-orders.md)
 - [Telling a constant delay from jitter](delay-and-jitter.md)
@@ -76,25 +91,21 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What admission costs, and what is left](plain-orders.md)
 - [Chances when the host withholds CPU time](withheld-time.md)
 - [How long a set takes to gather](gathering-times.md)
-- [Test pairs](test-pairs.md)
 - [Rules for tunable links](tunable-links.md)
 - [Planning from the virtual cluster](planning.md)
 - [Stored reservations](reservations.md)
 - [Admitting only what a node has the time for](overload.md)
 - [Booking an order's time in advance](booking-time.md)
 - [Shedding at a steady rate](steady-shedding.md)
-- [One pace for a full machine](one-pace.md)
 - [Why the metro's goodput fell as its load rose](metro-under-overload.md)
 - [Charging timed sets for the time that they deny](denied-time.md)
 
 ## Processes and speed
 
-- [One node in several workers](workers.md)
 - [A hub that restarts at its peak](hub-restarts.md)
 - [Where a hub's orders were lost](hub-losses.md)
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
-- [Why the channel is in C](native.md)
 - [What a node's process costs around its core](host-cost.md)
 - [The nodes' CPU time for a stored order](node-cost.md)
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
@@ -117,8 +128,6 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Reading the record store: lists, feeds, service levels and applications' questions](reading-the-store.md)
 - [Hardware drivers as plug-ins](hardware-drivers.md)
 - [Placing nodes on hosts](placement.md)
-- [Moving a node without serving a link twice](moves.md)
-- [Taking over from a lost host](take-over.md)
 - [Serving again quickly](quick-recovery.md)
 - [Serving before the archive is copied](late-archive.md)
 - [Usage](usage.md)
@@ -134,14 +143,12 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 
 ## Testing
 
-- [Searching seeds](seed-search.md)
 - [Teaching the search what users and operators do](search-of-lifecycles.md)
 - [Replaying a metro faster than real time](virtual-parts.md)
 - [The load generator](load-generator.md)
 - [Auditing times from several clocks](audit-clocks.md)
 - [Making the audit quick enough for a long run](audit-speed.md)
 - [A stricter audit](stricter-audit.md)
-- [The independent check](independent-check.md)
 - [Folding the record's checker into the independent check](one-independent-check.md)
 - [Replaying across machines](replay-across-machines.md)
 - [The region on separate machines](region.md)
