@@ -32,6 +32,7 @@ The first version refused for stalls there too. These are three runs each of `ti
 The host disturbed the first two runs of the upper row. On a quiet host, refusing cost a tenth of the goodput, nearly all in sets, and the chances were true without it. Five pairs on eight cores lost 7%. A calm metro showed no difference.
 A full machine's one delay already allows for some of those waits, and we could not tell how many. Ignoring stalls under three times that delay, or taking the greater of the two risks, understated the two CPUs' failures again: 105 against 68, and 106 against 80.
 So where the CPU is short, stalls now lower the stated chance, down to the confidence, and only the delays refuse an order. We did not repeat the runs on 32 cores with that rule.
+Three very noisy pairs on eight cores served 556 to 676 a second with it and 341 to 604 without stalls. They failed 161 where 179 were stated, against 169 and 103.
 
 ## What failed
 
@@ -51,7 +52,7 @@ So where the CPU is short, stalls now lower the stated chance, down to the confi
 Half of the missed hand-overs of `fleeting` with `delay2.5` came in its first 0.1 s. Those orders were judged by round trips from before the delay began.
 An idle link now asks its station and peer before it promises pairs that last under 20 ms, and times them for 24 ms if the first answer is late. That costs such an order about 2 ms.
 
-Over six seeds, the kept share rose from 97.2 to 98.0%, and the fulfilled share fell from 0.335 to 0.321. With `delay1` they are 99.0% and 0.855.
+Over six seeds, the kept share rose from 97.2 to 98.0%, and the fulfilled share fell from 0.335 to 0.321. `benchmarks.targets` gives 98.2% and 0.315, and with `delay1` 99.2% and 0.852.
 The target of 0.35 is out of reach at a confidence of 0.95. Only an order that finds its link idle has that chance. And on the link whose pairs last 4 ms, the admitted orders already fail 7% of the time.
 
 ## What we found no fault in
@@ -61,4 +62,4 @@ The target of 0.35 is out of reach at a confidence of 0.95. Only an order that f
 | `tidewater --load 10` keeps 99.5% in virtual time. | Its sets are admitted down to a chance of 0.95 on busy links, and 1.6% of them fail for photons. A full machine's missed hand-overs come on top. |
 | `overload` with `sync8+delay2.5+loss5` keeps 98.6%. | The same. 89 orders failed where 124 were stated. |
 | `quick` serves 98.5% at 9 ms, and 98% on real processes. | The rest are refused for their delays. A slower machine refuses more. |
-| The independent check's modest application gets 87.7% of its orders beside the flood, and 88.5% without it. | Its sets need 130 of their 200 ms. Of 66 refusals, about 25 had waited until their chance was 0.90 to 0.95. About 12 each were behind the application's own order, behind holds of 100 ms, and behind orders that could not afford to be passed. |
+| The independent check's modest application gets 87.7% of its orders beside the flood, and 88.5% without it. With hand-overs of 2 ms and not 1, it gets 80.7%, as in real runs. | Its sets need 130 of their 200 ms. Of 66 refusals, about 25 had waited until their chance was 0.90 to 0.95. About 12 each were behind the application's own order, behind holds of 100 ms, and behind orders that could not afford to be passed. |
