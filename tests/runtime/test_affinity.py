@@ -92,9 +92,21 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     machine.confined.pop(100, None)
     machine.affinity.assign("n0", 99)
     assert machine.affinity.cpus_beside_nodes == usable
-    assert list(machine.confined.values()) == [usable] * 64 * is_left
+    assert machine.confined.get(1, usable) == usable
+    used = {cpu for pid in (99, *range(101, 160)) for cpu in machine.confined.get(pid, ())}
+    assert used == {*usable[cpus // 8 :] * is_left}
     machine.run(0.25, busy=[0.1] * cpus)
     assert list(machine.confined.values()) == [list(range(cpus))] * 64 * is_left
+
+
+def test_each_node_keeps_to_a_few_cpus_beside_a_busy_disk():
+    machine = large_machine(200, 32)
+    machine.interrupts[0] += 3000
+    machine.run(0.25, busy=[0.7] * 32)
+    sets = [{*machine.confined[pid]} for pid in range(100, 300)]
+    users = Counter(cpu for cpus in sets for cpu in cpus)
+    assert {*map(len, sets)} == {4} and sorted(users) == list(range(5, 32))
+    assert max(users.values()) <= 1.1 * min(users.values())
 
 
 @pytest.mark.parametrize(("nodes", "cpus"), [(12, 12), (40, 12), (200, 32)])

@@ -4,7 +4,8 @@ Some kernels pack light processes onto a few CPUs, though others are idle. Each 
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves, unless each process can have a CPU that no other has.
 
-A busy machine's processes may use every CPU, except one that the disk keeps interrupting.
+A busy machine's processes may use every CPU, unless the disk keeps interrupting one. All then keep
+off that, and many nodes leave a few more, without which more hand-overs come too late.
 journal/cpu-affinity.md has the measurements.
 """
 
@@ -32,6 +33,7 @@ _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 _LEAST_ROOMY_CPUS = 8
 _MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
+_CPUS_PER_NODE, _CPUS_PER_FREE_ONE = 4, 8
 
 
 class Crowding:
@@ -149,9 +151,18 @@ class CpuAffinity:
         is_swamped = count * SECOND > _MANY_INTERRUPTS_PER_S * span_ns
         return cpu if is_swamped and machine > _FULL_MACHINE else self._disks_cpu
 
+    def _cpus_of(self, part: str) -> list[int]:
+        """The nodes' CPUs overlap, so that the kernel can still even out the load."""
+        count = len(self._cpus)
+        if self._disks_cpu is None or is_hardware(part) or len(self._pids) < 3 * count:
+            return self._usable
+        cpus = sorted(self._usable[count // _CPUS_PER_FREE_ONE :])
+        first = int(self._numbers[part] * (1 + 5**0.5) / 2 % 1 * len(cpus))  # spreads them evenly
+        return (2 * cpus)[first : first + _CPUS_PER_NODE]
+
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
             if (cpu := self._cpus[self._numbers[part] % len(self._cpus)]) in cpus:
-                allowed = [cpu] if cpu in self._pinned else self._usable
+                allowed = [cpu] if cpu in self._pinned else self._cpus_of(part)
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
