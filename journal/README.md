@@ -19,6 +19,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 | [Late answers, in the order of arrival](late-answers.md) | How does an overloaded link stay near its capacity? |
 | [One calendar, windows and limits](calendar.md) | How are long orders, windows and limits promised together? |
 | [One pace for a full machine](one-pace.md) | What does a node do when the CPU runs out? |
+| [Why a full machine has idle CPUs](idle-cpus.md) | What stands between a full machine and twice its goodput? |
 | [Test pairs](test-pairs.md) | How does a link notice that its pairs have got worse? |
 | [How messages cross the network](channel.md) | Why do nodes not talk over TCP? |
 | [Why the channel is in C](native.md) | Which code is not in Python, and why? |
