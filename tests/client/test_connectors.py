@@ -314,6 +314,7 @@ def test_the_command_gives_up_the_pairs_of_an_order_that_nobody_could_find_again
         raise BrokenPipeError
 
     arguments = Mock(to="b/bob", quote=False, id=None, json=False, bases=DEFAULT_BASES)
+    arguments.configure_mock(wait=False, window="")
     with Client(cluster.credential("a", "alice")) as alice:
         with patch.object(Printer, "follow", read_one_block), pytest.raises(BrokenPipeError):
             order_module._order(alice, Terms("measure", 500_000, 0.8, 3_600_000), arguments)

@@ -1,7 +1,7 @@
 """Draws the faults around one order's end: a party is cut off, and then both nodes forget it.
 
 Faults that are drawn one by one hardly ever line up like this. The one mix that no protocol can
-survive is left out: see "When both ends lose their disks" in docs/guarantees.md.
+survive is left out: see "When both ends lose their disks" in docs/limits.md.
 """
 
 from collections.abc import Iterator
