@@ -19,6 +19,7 @@ from entlink.lab.virtual.waits import VirtualWait
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.runtime.faults import Fault
+from entlink.wire import client_messages as wire
 from tests.support.defects import wrap
 from tests.support.groups import group_terms, make_busy, run_group, run_groups, star
 from tests.support.virtual import SENSING, audited, key, link, recorded, run_to_end
@@ -242,3 +243,18 @@ def test_the_search_finds_a_library_that_waits_wrongly(plant, kind, monkeypatch)
     plant(monkeypatch)
     results = sweep(range(200), jobs=1, draw="waits")
     assert any(failure.kind == kind for result in results for failure in result.failures)
+
+
+@pytest.mark.parametrize("which", [0, -1], ids=["begun", "to come"])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_group_stops_booking_and_says_so_once_a_leg_is_cancelled(seed, which):
+    cluster, peers = star(2, seed)
+    cluster.run(1)
+    group = cluster.app("h").group(peers, group_terms(14, 60_000))
+    cluster.run(1.3)
+    running = cluster.app("h").ask(wire.GetOrders, peer=peers[0]).orders
+    name = sorted(running, key=lambda each: each.terms.round)[which].order
+    cluster.operator("h").ask(wire.Cancel, order=name)
+    cluster.run(2.5)
+    is_lucky = isinstance(group.result, Group)  # The rounds that it had booked run on.
+    assert is_lucky or (group.result and group.result.reason == "cancelled")

@@ -89,6 +89,7 @@ class Gathering:
         self._later = 0  # The chance counts on so many rounds that are not yet booked.
         self._spare: list[Terms] = []  # These rounds are booked only if the chance needs them.
         self._is_alone = True  # No other round was running when the last was booked.
+        self._is_cancelled = False  # Somebody else has cancelled one of its legs.
         self._lengths_ms = 0.0, 0.0  # of a whole round, and of the shortest that is worth booking
         self._receivers = Receivers(self._asker, by_peer, self._answer_by)
         self._links: dict[str, Calibration] = {}
@@ -177,7 +178,7 @@ class Gathering:
         at = max(now, book_at, free_at - _MOST_AHEAD_NS)
         left = replace(self._terms, deadline_ms=(self._deadline - at) / MS)
         terms = rounds.next_round(left, last[0].terms, (free_at - at) / MS, *self._lengths_ms)
-        if terms is None or any(map(_was_cancelled, self._rounds)):
+        if terms is None or self._is_cancelled:
             return NEVER
         if self._is_alone and (final := next(filter(_is_for_good, _refusals_in(last)), None)):
             raise GroupFailed(self.name, final.reason or Reason.DEADLINE, self.chance or 0.0)
@@ -239,6 +240,7 @@ class Gathering:
         """
         for legs in self._rounds:
             if ended := [leg for leg in legs if leg.is_over]:
+                self._is_cancelled |= _was_cancelled(legs)
                 has_begun = self._clock() >= _start_of(legs[0])
                 if not has_begun or any(leg.chance is None for leg in ended):
                     self._abandon(legs)
@@ -292,15 +294,15 @@ class Gathering:
                 self._session.abandon(leg, self._clock())
 
     def _reason_for_failing(self) -> Reason:
-        """The reason of the last leg that failed by itself."""
+        """The reason of the last leg that failed by itself, unless a cancel ended the booking."""
+        if self._is_cancelled:
+            return Reason.CANCELLED
         ends = [leg.outcome for leg in self.legs if leg.outcome and leg.chance is not None]
         reasons = [end.reason for end in sorted(ends, key=lambda end: -end.at_ns) if end.reason]
         if own := [r for r in reasons if r not in (Reason.UNMATCHED, Reason.CANCELLED)]:
             return own[0]
         if Reason.UNMATCHED in reasons:
             return Reason.DEADLINE
-        if any(map(_was_cancelled, self._rounds)):
-            return Reason.CANCELLED
         refusals = _refusals_in(self.legs)
         return (refusals[-1].reason if refusals else None) or Reason.DEADLINE
 
