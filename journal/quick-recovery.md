@@ -136,6 +136,9 @@ These are from 28 quiet cores, but for the hub of 8 links, which had four others
 | 10,000 clients come, idle and hang up. | Others fulfil 100%, and 99.9% with TLS. While they come, the slowest 1% of answers take 35 ms, and not 3. | Nothing noticed |
 | They return after a kill. | 2.2 s, and 9.6 s with TLS. After the first second, others fulfil 99% and 96%. | 10 s |
 
+These are single passes, and the hosts' figures are from before knocks were paced for each host.
+That no admitted order fails in a restart is not shown at full size. In the 20 s around one, 14 of 15,842 failed, which their chances of 0.999 allow. At a third of the size three failed, none within 1.5 s of a restart at its link. The benchmark now counts such failures apart.
+
 ## Wrong guesses
 
 - I took 3 ms for the price of a handshake in OpenSSL 3.0, and planned to resume sessions. It was the price of one curve.
