@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink import Refused
+from entlink import Client, Refused
 from entlink.runtime.config.network_file import load_network
 from tests.monitor.test_commands import PATIENT, run  # noqa: F401
 from tests.support.monitor import eventually
@@ -29,6 +29,17 @@ def test_the_operator_cancels_an_order_and_hears_how_any_other_has_ended(alice, 
         ("long", 2, "NODE/APPLICATION/ID"),
     ):
         assert (answer := command("cancel", name))[0] == status and words in answer[1]
+
+
+@pytest.mark.parametrize(("pairs", "status"), [(1, 1), (50_000, 0)])
+def test_a_cancel_succeeds_without_the_holder_only_if_pairs_are_missing(
+    cluster, alice, command, pairs, status
+):
+    with Client(cluster.credential("a", "alice")) as away:
+        order = away.create_measure("b", "bob", pairs=pairs, wait=True, **PATIENT)
+        eventually(lambda: alice.look_up(order.name).committed)
+        away.close(detach=True)
+    assert command("cancel", order.name)[0] == status
 
 
 def test_a_cancel_that_one_node_cannot_record_is_not_called_done(cluster, alice, command):

@@ -27,9 +27,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     story = asyncio.run(_cancel(layout_of(args), args.order, args.timeout))
     print(tell(story))
-    if story.outcome in _OPEN:
-        print("\nBoth nodes have stopped it. Its outcome follows from its holder's verdict.")
-    return int(story.outcome not in (*_OPEN, "failed", "refused"))
+    if story.outcome not in _OPEN:
+        return int(story.outcome not in ("failed", "refused"))
+    print("\nBoth nodes have stopped it. Its outcome follows from its holder's verdict.")
+    return int(_may_be_complete(story))
+
+
+def _may_be_complete(story: Explanation) -> bool:
+    """A holder that is away can still find it fulfilled. A standing order needs no set number."""
+    known = [end.status for end in story.ends if end.status]
+    return any(at.terms and (at.terms.periods or at.committed >= at.terms.pairs) for at in known)
 
 
 async def _cancel(layout: Layout, order: str, timeout_s: float) -> Explanation:
