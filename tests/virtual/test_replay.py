@@ -127,3 +127,24 @@ def test_a_part_that_dies_ends_the_replay_and_the_other_parts(tmp_path, monkeypa
     with pytest.raises(BenchError, match="status -9"):
         replay_in_parts(scenario(), tmp_path, 1, 5, DEFAULT_POLICY, None, parts=2)
     assert multiprocessing.active_children() == before and not any(tmp_path.iterdir())
+
+
+def test_a_seed_with_two_record_stores_has_the_same_trace_in_any_process():
+    """Strings hash differently in each process, and both restarted ends ask every store."""
+    script = """
+from tests.support.bills import recorded_cluster
+from tests.support.disks import acknowledged
+from tests.support.virtual import key
+
+cluster = recorded_cluster(stores=2, trace=print)
+acknowledged(cluster, "a", "b", key(3000, 30_000))
+for node, for_s in ("a", 0.01), ("b", 1):
+    cluster.inject("kill", node, for_s=for_s)
+cluster.run(2)
+"""
+
+    def trace(hash_seed):
+        environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
+        return subprocess.check_output([sys.executable, "-c", script], env=environment)
+
+    assert len({trace(hash_seed) for hash_seed in range(4)}) == 1

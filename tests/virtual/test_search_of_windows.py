@@ -5,9 +5,12 @@ import pytest
 from entlink.lab.audit.report import Kind
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.link.lead.windows import LeadWindows
+from entlink.model.orders import Quote, Reason
+from entlink.model.refusals import over_limit
 from entlink.node.service.windows import WindowService
+from entlink.policy.admission import Admission
 from entlink.policy.calendar import Calendar
-from tests.support.virtual import SENSING, key
+from tests.support.virtual import ONE_PAIR, SENSING, key
 from tests.support.windows import HOUR_S, Desk, network, poisson
 from tests.virtual.test_limits import limit
 from tests.virtual.test_window_service import beside_a_week_of_keys, play
@@ -70,3 +73,25 @@ def test_the_audit_finds_a_limit_that_is_not_enforced(monkeypatch, terms, is_enf
     poisson(cluster, "b", "app", terms, 8, 3)
     cluster.run(4)
     assert kinds(cluster) == (set() if is_enforced else {Kind.OVER_LIMIT})
+
+
+@pytest.mark.parametrize(
+    ("app", "limits", "refusal"),
+    [
+        ("key", {"max_share": 0.1}, over_limit("max_share")),
+        ("key", {"max_duration_ms": 100}, over_limit("max_duration")),
+        ("app", {"max_duration_ms": 30_000}, over_limit("max_duration")),
+        ("app", {"max_duration_ms": 30_000}, over_limit("max_share")),
+        ("app", {}, Quote(0.0, Reason.WINDOW_CLOSED)),
+    ],
+)
+def test_the_audit_finds_refusals_for_a_limit_or_window_that_does_not_apply(
+    monkeypatch, app, limits, refusal
+):
+    cluster = network()
+    limit(cluster, "b", **limits)
+    cluster.run(1.1)
+    monkeypatch.setattr(Admission, "admit", lambda *_: refusal)
+    poisson(cluster, "b", app, ONE_PAIR, 2, 10, apart_s=0.2)
+    cluster.run(11)
+    assert kinds(cluster) == {Kind.SHARE_DENIED}

@@ -29,6 +29,7 @@ from tests.support.bills import (
     total,
 )
 from tests.support.disks import acknowledged
+from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
 
@@ -373,6 +374,21 @@ def test_the_loss_of_each_disk_in_turn_is_a_gap_if_it_takes_orders_that_have_exp
     cluster.recorders[0].revive()
     cluster.run(1)
     assert state(cluster) == "incomplete"
+
+
+@fails_if("is_second_disk_lost", "an end that was once empty says for good that it missed orders")
+def test_a_disk_that_is_lost_later_makes_no_gap_of_a_restart(is_second_disk_lost):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    cluster.run(5)
+    cluster.inject("wipe", "a", for_s=0.5)
+    cluster.inject("kill", "b", for_s=0.5)
+    cluster.run(5)
+    if is_second_disk_lost:
+        cluster.inject("wipe", "b", for_s=0.01)
+    cluster.run(5)
+    assert len(bill(cluster).orders) == 1
+    agreed(cluster, "presumed")
 
 
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])

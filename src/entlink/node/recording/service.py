@@ -87,7 +87,7 @@ class Recording:
 
     def configure(self, config: NodeConfig) -> None:
         """What a store had confirmed to an earlier process counts once it has connected again."""
-        stores = {recorder.store for recorder in config.recorders.values()}
+        stores = sorted({recorder.store for recorder in config.recorders.values()})
         self._confirmed = {store: self._confirmed.get(store, 0) for store in stores}
         self._host.audience.is_expected = bool(stores)
         if stores and not self._is_named:

@@ -34,3 +34,9 @@ class Entitlements:
         near = [each for since, each in own[first:] if since < at + SECOND]
         limits = [each.limits.get(who[1], (1.0, math.inf)) for each in near]
         return max([share for share, _ in limits]), max([duration for _, duration in limits])
+
+    def tightest_limits(self, who: Application) -> tuple[float, float]:
+        """The least share and the shortest duration that it has ever had."""
+        own = [each.limits for _, each in self._timed if each.node == who[0]]
+        limits = [(1.0, math.inf), *(each[who[1]] for each in own if who[1] in each)]
+        return min([share for share, _ in limits]), min([duration for _, duration in limits])

@@ -37,10 +37,9 @@ BURST_S = 0.002
 HINDSIGHT_S = 60
 """An order with a shorter deadline counts against its application's earlier ones too."""
 NOT_ABOUT_SHARING = frozenset(
-    {"not_accepting", "over_receiver_limit", "id_in_use", "too_few_qubits", "window_closed"}
+    {"not_accepting", "over_receiver_limit", "id_in_use", "too_few_qubits"}
 )
 """Refusals by the applications' own doing, or for a limit that holds for everyone."""
-LIMITS = "max_share", "max_duration"
 SHORT_OF_CPU = "cpu"
 """It is an excuse only if other work was measured to fill an end's CPUs, within `CPU_SPAN_S`."""
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
@@ -104,7 +103,7 @@ def check_fairness(
     for claim in _owed(physics, rights.reserve, claims, sync_s):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
-        if story.refusal and story.refusal.cause in LIMITS and rights.has_limits:
+        if _met_its_own_bounds(claim, rights):
             continue
         if (is_shed := _is_rightly_shed(claim, claims, disruptions)) is None:
             findings.doubt(Doubt.BUSY_NODE)
@@ -129,6 +128,19 @@ def check_fairness(
             f"were within its share, from {owed[0].at:.0f} s to {owed[-1].at:.0f} s"
         )
         findings.violation(Kind.SHARE_DENIED, detail, link=link)
+
+
+def _met_its_own_bounds(claim: _Claim, rights: Entitlements) -> bool:
+    """Whether it was refused for a window that it named, or a limit that its application has."""
+    refusal, terms = claim.story.refusal, claim.story.terms
+    if refusal is None or terms is None:
+        return False
+    share, duration_ms = rights.tightest_limits(claim.who)
+    if refusal.cause == "max_duration":
+        return max(terms.deadline_ms, terms.hold_ms) > duration_ms
+    if refusal.cause == "max_share":
+        return share < 1
+    return refusal.reason == "window_closed" and bool(claim.story.window)
 
 
 def _near(claim: _Claim, claims: Sequence[_Claim], span_s: float) -> Sequence[_Claim]:
