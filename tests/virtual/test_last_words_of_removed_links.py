@@ -8,7 +8,8 @@ from entlink.lab.virtual.search.sweep import run_seed
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
-from tests.support.virtual import delivered, key, link, recorded
+from tests.support.virtual import audited, delivered, key, link, recorded
+from tests.virtual.test_archive_copy import end_of
 from tests.virtual.test_last_words import die_for_good, failed_unread, other, voided
 from tests.virtual.test_one_reader import accepting
 from tests.virtual.test_settling_removed_links import remove
@@ -200,3 +201,20 @@ def test_an_order_that_was_once_short_is_not_failed_after_its_fulfilment(
 
 def test_a_count_from_before_an_order_began_does_not_fail_it():
     assert run_seed(16010842, "removal").failures == []
+
+
+@pytest.mark.parametrize("crashed", ["", "a", "b", "ab"])
+def test_a_removal_leaves_no_receiver_alone_with_the_pair_of_a_brief_order(cluster, crashed):
+    """The follower lets its device measure, and never hears of the commit."""
+    cluster.run(1)
+    order = cluster.app("b").order("a", key(1, 400))
+    cluster.run_until(lambda: order.name in end_of(cluster, "b").book.open)
+    cluster.inject("cut", "a>b", for_s=0.2)
+    at_lead = end_of(cluster, "a").book.open[order.name]
+    cluster.run_until(lambda: at_lead.record.committed, within_s=0.1)
+    cluster.run(0.002)
+    for node in crashed:
+        cluster.inject("power_cut", node, for_s=0.02)
+    remove(cluster, with_peer=1, for_s=20)
+    cluster.run(30)
+    audited(cluster)

@@ -73,6 +73,8 @@ class LinkOrder(Struct, eq=False):
     """The runs of those pairs that were sent to a client, and not as lost. They have no IDs."""
     fenced: Fenced | None = None
     """How far this end got with the last grant that it has stopped serving."""
+    was_streamed: bool = False
+    """Whether this follower has let its device measure for the order."""
     outcomes: dict[int, SavedOutcomes] = field(default_factory=dict)
     """By commit stamp: this end's measurement results, until they are acknowledged."""
 

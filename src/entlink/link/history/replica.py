@@ -166,6 +166,10 @@ class Replica:
     def is_shared(self, order: LinkOrder) -> bool:
         return order.is_shared or order.record.opened <= self.safe_stamp
 
+    def is_unpaired(self, order: LinkOrder) -> bool:
+        """Whether this end goes on alone with an order that the other disk may never have had."""
+        return self.is_alone and order.record.opened > self.paired_stamp
+
     def is_firm(self, order: LinkOrder) -> bool:
         revision = order.record.revision
         return revision <= self.safe_stamp or revision == order.firm_stamp

@@ -6,6 +6,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.names import pair_prefix
 from entlink.model.orders import Terms, group_of
 from entlink.model.time import MS
@@ -84,15 +85,22 @@ def measured_pairs(
     """The commit's pairs from position `start`, or None if the device has yet to give them."""
     skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
     has_expired = commit.end <= order.record.notes.voided_through[order.side]
-    if not has_expired and (outcomes := order.outcomes.get(commit.stamp)):
+    is_void = has_expired or (end.replica.is_unpaired(order) and _may_be_unknown_there(order))
+    if not is_void and (outcomes := order.outcomes.get(commit.stamp)):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         fidelity = commit.fidelity or order.terms.min_fidelity
         return MeasuredPairs(
             *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
         )
-    if not has_expired and end.readout.awaits(commit):
+    if not is_void and end.readout.awaits(commit):
         return None
     return LostPairs(*pairs, losses.may_be_anothers(order, client, start, commit.end))
+
+
+def _may_be_unknown_there(order: LinkOrder) -> bool:
+    """A brief order has pairs before it is on any disk, so a crash can leave no trace of them."""
+    may_be_brief = order.terms.deadline_ns <= ANSWER_PATIENCE_NS
+    return may_be_brief and not any(cursor.through for cursor in order.record.cursors)
 
 
 def lost_pairs(

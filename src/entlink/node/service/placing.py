@@ -219,6 +219,7 @@ class Placing:
 
     def measures(self, order: LinkOrder) -> None:
         """The follower runs the stream, and the lead takes a batch as its word not to refuse."""
+        order.was_streamed |= not order.cancelled
         if order.name in self.asked:
             self._close(order.name)
 

@@ -35,7 +35,8 @@ def is_accepted(order: LinkOrder) -> bool:
 def may_be_served(order: LinkOrder) -> bool:
     """Whether the receiver may have pairs. A lead arms a ticket without its peer's word."""
     record = order.record
-    return bool(record.committed or (record.book and record.grant and not why_given_up(order)))
+    is_armed = record.book and record.grant and not why_given_up(order)
+    return bool(record.committed or order.was_streamed or is_armed)
 
 
 def reason_to_give_up(order: LinkOrder) -> Reason | None:

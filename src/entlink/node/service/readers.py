@@ -285,9 +285,8 @@ class Readers(metaclass=Slotted):
         if not (replica.is_shared(order) and replica.is_safely_settled(order)):
             return False
         given_up = (order.side == REQUESTER and why_given_up(order)) or None
-        is_unpaired = replica.is_alone and record.opened > replica.paired_stamp
-        if is_unpaired and order.side == REQUESTER and not order.is_shared:
-            given_up = given_up or Reason.NO_SUCH_LINK  # The other disk may never have had it.
+        if order.side == REQUESTER and replica.is_unpaired(order) and not order.is_shared:
+            given_up = given_up or Reason.NO_SUCH_LINK
         if given_up or not is_accepted(order):  # The client may have missed that refusal.
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
