@@ -515,3 +515,45 @@ No cost budget rose. The floors in `benchmarks/targets.py` follow the present ta
 - **Checks 1.4 and 1.16 accept a ticket's pair in doubt if the first crash came before its order.** That is the contract's condition, since the first end had not caught up. It was read, but no fault was planted.
 - **Check 3.2 no longer holds a successor to the deadline of an order that it had not yet taken over, if its `resume` gave up then and the other end was down.** One long run in three broke it so. The holder was killed, and its successor's `resume` waited for the other node, which came back 0.8 s after the deadline. The successor then learnt `failed`. Promise 3 is made to the holder. A second reading agreed, and narrowed the excuse. succession.py now judges every successor, allows a calm second after the later take-over, and is tested on seven forged lives.
 - **A returned holder could go unheard after a long removal.** That is [mended](overdue-orders.md), and the audit's allowance for an early `unconfirmed` is gone.
+
+## Changes that came with waiting, windows and limits
+
+A second reader went through every change to `tests/`, `checks/` and the lab since 55c7cffb, and planted a fault wherever a change's strictness was not evident.
+
+### Looser, and restored
+
+| Change | What it let pass | Now |
+|---|---|---|
+| The audit of shares excused any refusal that named a limit, if any application on the link had any limit. It also excused every `window_closed`. | A node that refused all orders of an application with no limit, or with no window. All five such faults passed. | The order must name a window, outlast its own application's duration, or come from an application whose share is limited. All five are caught. |
+| The test of an old disk on a removed link gave `unconfirmed` 4 s to come, and not 3. | A later answer. | It has 3 s again. |
+
+### As strict
+
+| Change | The planted fault | Caught by |
+|---|---|---|
+| The audit's columns become dicts when pair numbers jump. | Every column is a dict from the start. | All 662 tests of the audit that were run still find their defects. |
+| Three expected failures about stalls are plain tests. | No stall is ever counted. | All three. |
+| The test of the reserve sums the calendar's claims. | The calendar always has time. | All 12 seeds. |
+| Tests of removed links wait for the deadline, and not the retention time. | A receiver gives up after the retention time. | Four cases. |
+| The expected failure of a returned holder is eight scripts. | The holder is not heard. | All eight. |
+| Two groups that come at once have 1.5 s, and not a minute. | Slowness is blamed where the links are taken. | The changed case, and no other. |
+| Only about 64 of one application's clients are pinged again. | None is, or all are at once. | Both cases catch the first. Only that of 100 applications catches the second. |
+| A short outage lasts 0.7 s, and a move must be over by 2.2 s. | A host counts as lost after 0.6 s, or after 2 s. | One case, and eight. The three regression seeds keep their old timing. |
+| The newest handshake goes first only in a long queue. | Either order is always used. | One case each. |
+| The tests of reloads and of the roll call use new interfaces. | No changed part is reloaded, or 50 nodes are asked at once. | 20 seeds, and one case. |
+
+The other changes were only read. They lower budgets, follow a renamed function or a rewritten guide, or concern only orders that are placed again after a refusal.
+
+### What is left
+
+- **The audit does not ask whether a limited application had reached its share** when it was refused as `max_share`. Only test_limits.py holds the service to that.
+- **Check 3.2 has one pool of 2% for first holders and one for successors.** Each is as strict as the joint one was, but together they allow a few more outcomes that are late by the process's own work.
+
+### What fresh seeds found
+
+| Seed | Cause | Now |
+|---|---|---|
+| `overdue` 7300144 | A link and its peer were removed just after the lead had committed a brief order's pair. The follower refused the order, while the lead handed the pair to the receiver. | It is mended in two rules. A follower whose device has measured never refuses, and an end that is alone reports such pairs as lost. The second rule first went by a flag in memory, which a crash of both ends defeated. It now goes by the record. |
+| `mixed` 2 | A node asked its record stores in the order of a set, so traces depended on the hash seed. | It sorts them. |
+| `hosts` 7300147, and `lifecycle` 500052 at 73e74bc1 | An end that was once empty, or could not read its archive, says for good that it missed orders. Its peer's later loss turns an old restart into a gap. | It errs on the safe side, and is a known issue. |
+| `hosts` 7301035, split | A worker read a dead recorder's greeting after its successor's, and dropped the live connection. | The recorder dials again, so this is a known issue. |

@@ -135,7 +135,7 @@ def test_an_old_disk_does_not_fail_an_order_of_a_link_that_is_gone(requester, re
     restart(cluster, {receiver: old[receiver]})
     cluster.run(59)
     assert told(cluster, order, receiver) == {("catching_up", None)}  # Its peer may yet be back.
-    cluster.run(4)
+    cluster.run(3)
     assert told(cluster, order, receiver) == {("unconfirmed", None)}
 
 
