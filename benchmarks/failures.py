@@ -236,7 +236,7 @@ class Stage:
         act()
         gap_s = max(0.005, len(links) / 500)  # The probes must not overload a node.
         times = sorted(await asyncio.gather(*(self.probe(*each, gap_s) for each in links)))
-        times += sorted(await asyncio.gather(*(self._probe(*each, gap_s) for each in others)))
+        times += sorted(await asyncio.gather(*(self.probe(*each, gap_s) for each in others)))
         first, median, last = (t - since_s for t in (times[0], statistics.median(times), times[-1]))
         print(f"  {name}: {len(times)} links, {first:.2f} to {last:.2f} s, median {median:.2f}")
         await asyncio.sleep(1)
