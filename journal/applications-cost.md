@@ -60,3 +60,9 @@ Without the last row, the gains on `tidewater` multiply to about 0.78.
 - **Batched records would save 8%,** as the profile gave the recorder half of that and its records the rest. Probably the next `ack` now pays for fetching the encoder.
 - **`recorded` would save a whole pass.** We saw no gain, perhaps because it often shares a wake-up with the receiver's `ended`.
 - **The pings were a cost of each order.** Nine in ten come before the first order.
+
+## A second look
+
+The aim was now half, and **nothing was changed.** A new profile agreed with the ledger: the interpreter has 63%, sleeping and waking 12%, sockets 10% and the codec 5%. So there are no two codecs to merge, and asyncio hardly runs.
+A stored order runs about 6,200 distinct bytecodes of the session and the player, and no function has a tenth of them. About 180 of those are reads or writes of attributes that Python cannot specialise.
+[A CPU of their own](reading-ahead.md#keeping-one-program-on-one-cpu) gave the generators 1.01. The bound above still stands, so half needs fewer lines between a client and its node.

@@ -87,6 +87,24 @@ Knocks were paced for each pair of hosts. With standbys spread over 57 hosts, th
 With nine links, they served again after 0.12 s. With 150, the new process used 430 ms of CPU before the last epoch: 65 ms to open the links, and the rest for 600 handshakes and the injected faults.
 On three cores that it shared with 50 nodes, that took 1.2 to 1.8 s. So the aim of 0.3 s needs at most about 90 links in a process. The default stayed, as fewer would cost a metro memory and wake-ups all the time.
 
+A trace then showed that most of those handshakes were repeats. The process greeted all 600 channels at once, the nodes knocked again while they waited, and each knock got its own answer.
+
+| Change | Its effect with 150 links |
+|---|---|
+| A new link greets as a routine, which gives way to input, and repeated knocks get one answer. | 1,600 greetings come in where 3,600 did, and 1,900 go out where 4,200 did. |
+| Injected faults are looked up by a route's nodes. | Their share of a profile fell from 17% to 3%. |
+| The boot's name is read once. | Opening the links takes 72 ms of CPU, not 97. |
+
+On eight cores, 24 links with waiting orders served again after 0.23 to 0.35 s in one trial, where three trials had given 0.41 to 0.63. **That flatters the change,** as links that ask now go first. The last of all links began its epoch after about 0.45 s, as it had before.
+So the benchmark now tries 24 more links once the first are back. We could run that only while the host withheld much CPU time, in six trials each.
+
+| Seconds | The first link | The last link |
+|---|---|---|
+| Before | 0.70 to 1.11 | 1.26, 1.76, 2.57, 2.83, 4.53, 5.05 |
+| After | 0.22 to 0.66 | 0.86, 0.91, 1.18, 1.26, 1.88, 6.94 |
+
+**The aim of 0.3 s is missed with 150 links.** One thread still needs about 2 ms for each, of which a quarter is opening it. No step of that stands out.
+
 ## Restarting every node
 
 A node refused orders for 0.24 s in each restart, of which 0.18 s was its drain. That was spent in pauses of 50 ms between looks at a node whose orders take 20 ms. The pauses now begin at 4 ms, and a node is away for 0.13 s.

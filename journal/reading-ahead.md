@@ -1,7 +1,7 @@
 # Making every process cheaper at once
 
 **The problem.** Two thirds of all CPU time is the interpreter, and the same Python takes 15 to 24 µs in a loop, 35 to 50 after a sleep of 0.1 ms, and 140 to 150 after 3 ms. One change below all code would be worth more than any row of a ledger.
-**No design gained CPU time.** One won back 4% of a node's memory.
+**No design gained CPU time.** One won back 3% of the metro's memory.
 
 ## What a cold read costs
 
@@ -59,8 +59,9 @@ The figures are a node's mean private memory after 4.5 s of orders, in one run o
 | None | 11,752 | |
 | The parent has msgspec read the annotations of every type. | 11,598 | Yes |
 | A part does not set the level of its log again, and compiles a pattern only if some file's name begins like it. | 11,382 | Yes |
-| With both of those | 11,305 | |
+| With both of those, on a later commit | 11,305 | |
 | The parent leaves its cache of methods full, so that a node need not count references to names. | 12,159 | No. Each entry that a node replaces copies another page. |
 | The 7,700 names that the code uses are made side by side, before any import. | 10,964, against 11,305 | No. For 3%, a start would have to find those names first. |
 
+In three pairs of runs on 32 cores, the whole metro took 5,061 to 5,132 MB with these changes, and 5,214 to 5,256 without.
 No function is left that causes over 2% of a node's page faults.

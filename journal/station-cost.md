@@ -100,3 +100,35 @@ Looking at *every* link's sample only at its end made a link of 40 pairs a secon
 | The host's whole turn in C | By the profile it saves 13% at most. |
 
 Halving needs about three wake-ups for a set, not eight. Releases, rules and the first arm would have to wait unread until the link's next event, and then be handled together while their code is warm.
+
+## A third ledger
+
+The aim was again half. **We reached about 0.96.** These are the turns of one process with 150 links of `tidewater`, before the changes below. The probe's own cost is in them.
+
+| Turn | For each order | µs to sleep and wake | µs of work | µs of 1,227 |
+|---|---|---|---|---|
+| A herald at its timer | 0.65 | 45 | 370 | 272 |
+| A release, with the herald's acknowledgement | 1.72 | 25 | 91 | 200 |
+| An arm that binds nothing, some with a rule | 1.14 | 31 | 120 | 171 |
+| An arm and its herald | 0.50 | 25 | 294 | 160 |
+| No message: keep-alives, acknowledgements and copies | 0.85 | 22 | 59 | 69 |
+| A reading of the rate | 0.81 | 13 | 65 | 63 |
+| `Keep`, or a rule alone | 0.52 | 25 | 96 | 64 |
+| Test pairs, batches and tables, and mixtures of all these | 0.87 | | | 228 |
+
+**The limit.** A turn with no message takes 81 µs, so seven turns take 570, or 0.46, before any work. Sending takes 13% more. No change to the station alone can halve it.
+
+Each of these ran beside a control on three cores of a busy machine, where a run is good to about 3%.
+
+| Change | The stations' CPU | Kept? |
+|---|---|---|
+| A table of the few alarms replaces two heaps, and a tick's routines share a turn. Channels transmit in one call, and datagrams are dated in C. | 0.97 and 0.97 together. We could not measure them apart. | Yes. It is less Python, and it is what a [restart](quick-recovery.md#after-a-stations-process-is-killed) needed. |
+| Most of that, with plain loops in place of `map` and `zip` for a set's pairs | 1.00 and 0.95 | No. The loops added 600 bytecodes, and gained nothing that we could see. |
+| No head start, and so no spinning | 0.91 and 1.00 | No. The hand-over's median rose by 0.19 and 0.26 ms. |
+| A head start that grows by 8 µs, not 40 | 1.01 | No. |
+| Nature is never saved. This is a bound. | 0.94 and 0.97 | No. Even saving it less often would date a kill earlier in the truth, and the audit would excuse more. |
+| [Reading memory ahead, or a CPU for the stations alone](reading-ahead.md) | 0.98, and 0.95 | No. |
+
+Three pairs of full runs on 32 cores could not confirm the gain, as their host withheld between 1 and 95 s from each. The stations took 0.53 to 0.66 cores before and 0.60 to 0.71 after, while the nodes took 2.6 to 3.0 and 3.1 to 4.8.
+
+What stands in the way is the number of wake-ups, which the protocol sets: two arms, two releases and a timer for each herald. We did not build an arm that speaks for both ends, which would save about a tenth.
