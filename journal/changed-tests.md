@@ -557,3 +557,4 @@ The other changes were only read. They lower budgets, follow a renamed function 
 | `mixed` 2 | A node asked its record stores in the order of a set, so traces depended on the hash seed. | It sorts them. |
 | `hosts` 7300147, and `lifecycle` 500052 at 73e74bc1 | An end that was once empty, or could not read its archive, says for good that it missed orders. Its peer's later loss turns an old restart into a gap. | It errs on the safe side, and is a known issue. |
 | `hosts` 7301035, split | A worker read a dead recorder's greeting after its successor's, and dropped the live connection. | The recorder dials again, so this is a known issue. |
+| `moves` 7340040 | A returning disk reports that it has dropped expired orders, and that instant falls in the time which its peer's restart left unmarked. | It errs on the safe side, and is a known issue. It fails in 14 lives of 30, as it did at 55c7cffb. |

@@ -100,3 +100,11 @@ def test_an_idle_link_serves_some_of_a_burst_of_tight_orders(lives):
     case = case_of(97002111, "mixed", True)
     for life in lives:
         assert run_case(replace(case, seed=life)).failures == [], life
+
+
+@pytest.mark.xfail(reason="usage names a needless gap", raises=AssertionError, strict=True)
+def test_moves_back_and_forth_beside_a_restart_leave_no_gap():
+    """About half of the lives fail."""
+    case = case_of(7340040, "moves", split=False)
+    for life in range(20, 120, 4):
+        assert run_case(replace(case, seed=life)).failures == []
