@@ -50,6 +50,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [What the record store and the fixes cost](cost-of-the-record-store.md)
+- [The figures after windows and the work on CPU time](figures-with-windows.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The country on separate machines](country.md)
 - [What tickets, the flat path and one pace gained together](figures-with-tickets.md)

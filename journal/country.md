@@ -83,6 +83,19 @@ Those steps follow each other, and a starved host takes several times as long fo
 
 **Each `late_outcome` was a `failed` that came 0.3 to 112 ms late.** We read ten. Each was in a process that ran about 300 applications, and that had been kept from its CPU between two and twelve times in the 40 ms before.
 
+## The third run, at 7e969d96
+
+This had the whole load, and two machines were destroyed after 16 s. The hosts withheld a median of 24%, and over a fifth from 30 of the 55 machines. So it says little about the code's changes.
+**It fulfilled 24% of the orders, and kept 92%.** The audit found 35 `late_outcome`, and nothing else. Links between the four hosts that lost at most 2% fulfilled 99.6% of their 557 orders.
+
+- **The wardens held.** No lease lapsed, and no part moved by mistake. One version moved 107 parts. The median host had it 1.7 s after the two had seemed lost, and the last one 3.7 s after.
+  The first links served again after about 3 s, and all took about 6 s to return to the level of the others. Those fell from 0.23 to 0.13 for two seconds.
+- **Two nodes stayed down,** as each had its standby on the other destroyed machine. With 57 hosts that stand by for each other, two lost machines nearly always have such nodes. Their ten or so links that kept one end never served again, which misses the target too.
+- **`status` took 15 s under that load, and 10 s on the idle network.** `usage` took 32 s. We did not open the dashboard.
+- **The bills were exact on all but nine of 9,000 links, or named their doubt,** which 26 links did. Of the 149 figures that differed, 126 were of two nodes whose applications' own records had gone with a destroyed machine.
+- **We traced 14 of the other 23, to one wrong answer.** `usage` called a link `complete`, but lacked its last 6 s of orders. The store had all of them later, so nothing was lost.
+  The running hour counts as complete if a span of the link has been stored since the question. A recorder that is behind stores old spans, too. A span would have to say which question it answers. That is in the known issues.
+
 ## What would break first at 30,000 nodes
 
 These are estimates from the figures above, for 570 hosts.

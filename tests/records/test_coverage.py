@@ -106,3 +106,11 @@ def test_a_store_that_lost_everything_names_the_time_since_the_link_began(host):
     began_ms = START_MS - 24 * HOUR_MS
     host.send(spans=[replace(span(START_MS, host.now_s * 1000, lost=True), began_ms=began_ms)])
     assert host.coverage().gaps == [(began_ms // 1000, START_S)]
+
+
+@pytest.mark.xfail(strict=True, reason="an old span that is stored late counts as an answer")
+def test_a_recorder_that_is_behind_does_not_call_the_running_hour_complete():
+    known, asked_at_s = Known(), START_S + 60
+    known.add_span(span(START_MS, START_MS + 30_000), asked_at_s + 1)
+    coverage = known.coverage("a:b", queries.Selection(), asked_at_s + 2, asked_at_s)
+    assert coverage.state == "unverified"

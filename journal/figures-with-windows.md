@@ -1,0 +1,32 @@
+# The figures after windows and the work on CPU time
+
+**The field's waits and shares hold. Every CPU target is still missed,** and a full machine on a real disk keeps fewer of its admitted orders than 0.5.0 does.
+[Where the time goes](where-the-time-goes.md) has the limits. [Nodes](node-cost.md), [admission](plain-orders.md), [stations](station-cost.md) and [idle CPUs](idle-cpus.md) each say what was tried, and what stands in the way.
+
+## Beside 0.5.0
+
+213bd31f ran in turn with db392d99, on seeds 7371 to 7373, on a virtual machine of 32 cores that ran nothing else. Each cell has the three runs in order.
+A † marks a run from which the host withheld 15 CPU seconds or more. That hit the new code more often, so its later runs on a full machine say little. Every audit was clean.
+These runs are shorter than the targets ask, and count from a quarter of their length, so more of their orders lack a ticket.
+
+| Run | Figure | 0.5.0 | Now | Target |
+|---|---|---|---|---|
+| `town`, 20 s | `prompt`'s wait at p50, ms | 17.6†, 16.5, 17.9 | 5.9, 5.6, 7.9† | half: met |
+| | the same at p99 | 42.5†, 31.3, 32.6 | 15.9, 16.1, 21.4† | half: only by the medians |
+| | `prompt` orders fulfilled, % | 97.2†, 99.97, 99.87 | 100, 100, 99.98† | 99.9: met |
+| `field`, 24 s | the worst kind, % | | 99.90, 99.77†, 99.94 | 99.9 pooled: just met |
+| | `prompt`'s p99, ms | | 15.3, 31.3†, 13.4 | 20: met but for one run |
+| `quick`, 14 s | orders of 9 ms fulfilled, % | | 99.8, 84.8, 92.8 | **95** |
+| | the worst other kind, % | | 100, 99.8, 99.9 | met |
+| `tidewater`, 8 s, on disk | the service's cores | 3.91, 3.76, 3.95 | 3.64, 3.39, 3.20† | **0.6 of it**; it is 0.87 |
+| | the applications' cores | 0.55, 0.53, 0.60 | 0.60, 0.52, 0.52† | **0.7 of it**; it is 0.94 |
+| | memory, MB | 5,199, 5,174, 5,172 | 4,910, 4,892, 4,885† | no more: met |
+| `--load 10`, 6 s, in memory | stored orders a second | 2,346, 2,434, 2,228 | 2,564, 491†, 2,141† | **3,400** |
+| | kept, % | 99.3, 99.5, 99.5 | 99.25, 96.4†, 99.4† | **99.3** |
+| The same on disk | stored orders a second | 1,669†, 1,652, 767† | 2,275, 1,080†, 951† | **twice** |
+| | kept, % | 99.6†, 99.3, 98.7† | 98.7, 98.6†, 98.6† | **99.3** |
+| `swarm`, 5 s | orders a second | 3,076, 2,645, 2,675 | 4,227, 725†, 1,755† | **twice** |
+| `exchange --load 3`, 5 s, in memory | stored orders a second | 3,802, 3,552, 1,654† | 4,650, 1,438†, 3,334† | **1.6 times** |
+
+`quick` follows the withheld time closely. Three more runs of 10 s lost 8 to 38 CPU seconds, and fulfilled 25 to 69% of the orders of 9 ms, with clean audits.
+55c7cffb ran between them, and fulfilled 0% and 44% when it lost 42 and 14 s, and 99% when it lost 0.5 s.
