@@ -30,3 +30,29 @@ These runs are shorter than the targets ask, and count from a quarter of their l
 
 `quick` follows the withheld time closely. Three more runs of 10 s lost 8 to 38 CPU seconds, and fulfilled 25 to 69% of the orders of 9 ms, with clean audits.
 55c7cffb ran between them, and fulfilled 0% and 44% when it lost 42 and 14 s, and 99% when it lost 0.5 s.
+
+## The floors and the conditions
+
+Each ran once at 7e969d96, with seed 7401 and a clean audit. The small ones ran four at a time, on eight cores each. **Bold** misses its target.
+
+| Run | Measured |
+|---|---|
+| `overload`, and `--load 2` | 0.971 with 98.8% kept; 0.992 with 98.3% |
+| `rough`, `uneven`, `crowded`, `tunable` | 0.968, 0.939, 0.803, and 70 sets a second |
+| `overload` with `sync8+delay2.5+loss5`, `stall200`, `sync40` | 0.938 with 98.6% kept; 0.970; 0.969 with 99.0% |
+| `crowded` with `sync40` | 94% of the modest orders |
+| `fleeting`, virtual, with `delay1` and `delay2.5` | 0.871; **0.341** with **97.9%** kept |
+| `rolling` | **97.79%**, with links back after 0.04 and 1.2 s |
+| `storm`, `tidewater-serial` | Each met all its floors. |
+| `fleeting`, `bright`, `pulse`, `exchange` | **84.8%**, **83.5%**, **98.4%** and **76.3%** |
+
+The host withheld much CPU time during the last two of those. So all four ran again for 8 s on a quiet machine, in turn with 55c7cffb, on seeds from 7411.
+
+| Run, % fulfilled | 55c7cffb | Now | Floor |
+|---|---|---|---|
+| `fleeting` | **88.0**, 89.1, 89.6 | **82.7**, **87.3**, 91.0 | 89 |
+| `bright`, its worst kind | 99.96, **98.2**, **96.2** | 99.98, **98.2**, **97.0** | 99 |
+| `pulse`, its worst kind | 99.6 | 99.4 | 99 |
+| `exchange` | 99.99, 100 | 100, 100 | 98 |
+
+**`fleeting` has probably got worse,** and we have not traced that. The allowance for [withheld time](withheld-time.md) is the first suspect. `bright` misses on the same seeds before and after.

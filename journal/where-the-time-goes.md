@@ -66,3 +66,21 @@ An earlier run of `town`, from which the host withheld 18.5% of the CPU time, fu
 2. **The rest is too much to do,** and two thirds of it is the interpreter. Give each order fewer wake-ups and less code: the admission, the heralds and the steps after the last pair.
 3. **The answer is the one phase that is well above its limit on a calm machine,** at 2.0 ms against 0.7. That is the admission again.
 4. Disks and the tail of the waits are not worth work now.
+
+## After that work
+
+These are single runs of the code of 7e969d96, with the same seed, on another machine of the same kind. [The country](country.md) has a table of its own.
+
+| | `tidewater` | `--load 10` |
+|---|---|---|
+| Orders a second | 471 | 2,209, against a limit of 3,938 |
+| The service's CPU time for an order | 6.2 ms, or 3.6 times the limit | 8.8 ms |
+| A stored order's wait at p50, p90 and p99, ms | 16, 80, 149 | 42, 103, 313 |
+| CPUs in user code, in the kernel, idle and withheld | 8%, 3%, 89%, 0% | 51%, 17%, 22%, **11%** |
+| Nodes running and queued, cores | 2.3 and 0.5 | 15.4 and 35 |
+| Nodes' runs for each order | 21 | 23 |
+
+This machine was quicker, so [the alternating runs](figures-with-windows.md) are the fair comparison. The shape has not changed.
+
+- **The first conclusion above was wrong.** The idle CPUs appear to share cores with the busy ones, and are [worth a sixth at most](idle-cpus.md).
+- **What stands in the way is the number of wake-ups and messages.** They are [a third of a node's time](node-cost.md) before any of its Python, and no line of that Python takes over 0.7%.
