@@ -23,8 +23,7 @@ test: check
 
 # Every rule of the independent check. It needs eight idle cores, and no disk's delays may count.
 long-run: $(NATIVE) $(VENV)/.installed-dev
-	TMPDIR=/dev/shm PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rPs \
-		-o tmp_path_retention_policy=failed checks/test_long_run.py -k '$(ONLY)'
+	TMPDIR=/dev/shm PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rPs checks/test_long_run.py -k '$(ONLY)'
 
 # The bugs that have no fix yet, and that take long to show. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev

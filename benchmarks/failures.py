@@ -7,6 +7,7 @@ python -m benchmarks.failures [EVENT ...] [--scale 1] [--trials 5] [--seed 1]
   restart   `entlink restart --all`
   host      one of eight hosts is killed, and in the next trial one is paused (needs etcd)
   hosts     two, and in the next trial three, of eight hosts are killed at once (needs etcd)
+  pair      a host and its first standby are killed at once, with no spare host (needs etcd)
   blip      a host is paused for 0.7 s, which must move nothing (needs etcd)
   hub       a hub comes back empty and copies its archive, and is then killed
   crowd     idle clients come to one node, return after it is killed, and hang up at once
@@ -174,7 +175,8 @@ class Stage:
             peers = [f"{'az'[n % 2]}{n}" for n in range(args.hub_links if event == "hub" else 2)]
             self.links = dict.fromkeys(((HUB, peer) for peer in peers), town.links[0].calibration)
             faults, self._per_s = [], HUB_ORDERS_PER_S
-        self._create(Hosting() if event in ("host", "hosts", "blip") else None)
+        has_hosts = event in ("host", "hosts", "pair", "blip")
+        self._create(Hosting(spare=int(event != "pair")) if has_hosts else None)
         self.site.wait_ready(120)
         self.site.set_faults(faults, linux.now_ns())
 
@@ -297,9 +299,9 @@ async def restart(stage):
     stage.note("meanwhile (aim: none failed for it, and 99.5% of two minutes' orders)", since_s)
 
 
-async def lose(stage, count, number):
+async def lose(stage, count, number, hosts=None):
     """The hosts then return, and take their parts back."""
-    site, hosts = stage.site, stage.rng.sample(Hosting().addresses, count)
+    site, hosts = stage.site, hosts or stage.rng.sample(Hosting().addresses, count)
     parts = [part for host in hosts for part in stage.network.parts_on(host)]
     pids = [pid for host in hosts for pid in site.running[host].all_pids()]
     name = f"{len(parts)} parts, {signal.Signals(number).name}"
@@ -308,12 +310,14 @@ async def lose(stage, count, number):
         site.running[host].signal_host(signal.SIGKILL)
         site.running.pop(host).close()
         await asyncio.to_thread(site.start_host, host)
-    await asyncio.sleep(3)
-    if away := [part for part in parts if stage.latest().parts[part].host not in hosts]:
+    for _ in range(10):  # Neighbours that were lost together first return by themselves.
+        await asyncio.sleep(3)
+        if not (away := [part for part in parts if stage.latest().parts[part].host not in hosts]):
+            return time_s
+        away = [*stage.network.recorders.keys() & away][:1] or away  # The twins go in turn.
         words = sys.executable, "-m", "entlink", "move", *away, "-d", stage.layout.directory
-        await asyncio.to_thread(subprocess.run, words, check=True, stdout=subprocess.DEVNULL)
-    await asyncio.sleep(3)
-    return time_s
+        await asyncio.to_thread(subprocess.run, words, stdout=subprocess.DEVNULL)
+    raise SystemExit(f"these parts did not move back: {' '.join(away)}")
 
 
 async def host(stage):
@@ -324,6 +328,12 @@ async def host(stage):
 async def hosts(stage):
     counts = [2 + trial % 2 for trial in range(stage.args.trials)]
     sum_up("hosts are lost", [await lose(stage, count, signal.SIGKILL) for count in counts], 3)
+
+
+async def pair(stage):
+    nodes = stage.rng.sample([*stage.network.nodes.values()], stage.args.trials)
+    times = [await lose(stage, 2, signal.SIGKILL, node.hosts[:2]) for node in nodes]
+    sum_up("a host and its standby are lost", times, 3)
 
 
 async def blip(stage):
@@ -405,7 +415,9 @@ async def crowd(stage):
     stage.note("as they hang up", since_s)
 
 
-EVENTS = {each.__name__: each for each in (node, station, restart, host, hosts, blip, hub, crowd)}
+EVENTS = {
+    each.__name__: each for each in (node, station, restart, host, hosts, pair, blip, hub, crowd)
+}
 
 
 async def run(stage, event):

@@ -1,4 +1,4 @@
-"""Every relative link in the project's Markdown leads to a file, and to a heading that it has."""
+"""Every relative link in the project's Markdown leads to a file, and to a heading or test in it."""
 
 import re
 from collections import Counter
@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-PAGES = sorted(
-    page for pattern in ("*.md", "docs/**/*.md", "checks/**/*.md") for page in ROOT.glob(pattern)
-)
+PATTERNS = "*.md", "docs/**/*.md", "checks/**/*.md", "journal/README.md"
+PAGES = sorted(page for pattern in PATTERNS for page in ROOT.glob(pattern))
 
 
 def prose(page):
@@ -26,13 +25,18 @@ def anchors(page):
         seen[anchor] += 1
 
 
+def functions(source):
+    return re.findall(r"^def (\w+)", source.read_text(), re.MULTILINE)
+
+
 def broken_links(page):
     for link in re.findall(r"\]\(([^)\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
         if re.match(r"[a-z]+:", link):
             continue
         path, _, anchor = link.partition("#")
         target = page.parent / path if path else page
-        if not target.exists() or (anchor and anchor not in anchors(target)):
+        names = functions if target.suffix == ".py" else anchors
+        if not target.exists() or (anchor and anchor not in names(target)):
             yield link
 
 
@@ -49,3 +53,9 @@ def test_a_missing_file_or_heading_is_found(tmp_path):
         "[f](gone.md) [`g`](other.md#comment) [h](#top-2)\n"
     )
     assert list(broken_links(page)) == ["gone.md", "other.md#comment", "#top-2"]
+
+
+def test_a_missing_test_is_found(tmp_path):
+    (tmp_path / "test.py").write_text("def test_a():\n    pass\n")
+    (page := tmp_path / "page.md").write_text("[a](test.py#test_a) [b](test.py#test_b)")
+    assert list(broken_links(page)) == ["test.py#test_b"]

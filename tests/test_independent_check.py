@@ -156,6 +156,35 @@ def test_only_waits_for_a_cpu_excuse_an_answer_that_is_20_ms_late(spans_ms, is_b
     assert bool(checker.findings.broken) == is_broken
 
 
+def life(name, began_ms, *entries, order="a/x/1"):
+    header = {"role": "application", "name": name, "clock": "", "node": "a", "app": "x"}
+    timed = [(kind, ms, more) for kind, ms, more in entries if ms is not None]
+    said = [{"kind": kind, "t": ms * MS, "order": order, **more} for kind, ms, more in timed]
+    return [header | {"t": began_ms * MS}, *said]
+
+
+SUBMIT = "submit", 0, {"peer": "b", "terms": {"deadline_ms": 10_000}}
+
+
+@pytest.mark.parametrize(
+    ("late_first", "late_successors", "is_broken"), [(6, 0, False), (0, 6, False), (6, 6, True)]
+)
+def test_first_holders_and_successors_share_one_allowance_for_their_own_work(
+    late_first, late_successors, is_broken
+):
+    parts = [[{"role": "conductor", "clock": "", "t": 0}]]
+    stall = "stall", 10_005, {"since": 9995 * MS, "ran": 10 * MS}
+    for n in range(30):
+        for whose, late in ("first", late_first), ("successor", late_successors):
+            told = [("outcome", 10_005 if n < late else 9990, {"state": "failed"}), stall]
+            name, resumed = f"a/x/{whose}{n}", ("resumed", 8500, {})
+            parts.append(life(name, 0, SUBMIT, *told * (whose == "first"), order=name))
+            if whose == "successor":
+                parts.append(life(f"{name}+", 8000, resumed, *told, order=name))
+    succession.check(History(parts), findings := Findings())
+    assert list(findings.broken) == ["3.2 by the deadline"] * is_broken
+
+
 @pytest.mark.parametrize(
     ("gave_up_ms", "down_ms", "took_over_ms", "told_ms", "is_broken"),
     [
@@ -171,13 +200,7 @@ def test_only_waits_for_a_cpu_excuse_an_answer_that_is_20_ms_late(spans_ms, is_b
 def test_a_successor_has_the_deadline_of_10_s_unless_it_lacked_the_peer(
     gave_up_ms, down_ms, took_over_ms, told_ms, is_broken
 ):
-    def life(name, began_ms, *entries):
-        header = {"role": "application", "name": name, "clock": "", "node": "a", "app": "x"}
-        timed = [(kind, ms, more) for kind, ms, more in entries if ms is not None]
-        said = [{"kind": kind, "t": ms * MS, "order": "a/x/1", **more} for kind, ms, more in timed]
-        return [header | {"t": began_ms * MS}, *said]
-
-    first = life("first", 0, ("submit", 0, {"peer": "b", "terms": {"deadline_ms": 10_000}}))
+    first = life("first", 0, SUBMIT)
     steps = ("resumed", 8500, {}), ("detached", gave_up_ms, {}), ("took_over", took_over_ms, {})
     second = life("second", 8000, *steps, ("outcome", told_ms, {"state": "failed"}))
     conductor = [{"role": "conductor", "clock": "", "t": 0}]

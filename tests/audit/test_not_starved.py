@@ -13,6 +13,7 @@ from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.audit.report import ChanceTally
 from tests.support.histories import KEY, LINK, PREFIX, SENSING, Run
+from tests.support.open_bugs import fails_if
 
 
 def test_admission_below_the_confidence(run):
@@ -188,6 +189,21 @@ def test_an_order_that_had_failed_before_its_take_over_does_not_stand_still(run,
     assert run.found() - {"no_outcome", "receiver_not_told"} == found
 
 
+@pytest.mark.parametrize(
+    ("removed_s", "answered_s", "is_found"),
+    [(3, 5, False), (0.5, 5, True), (6, 5, True), (20, 21, True)],
+)
+def test_a_removal_excuses_only_the_standstill_after_it(run, removed_s, answered_s, is_found):
+    name, at = run.submit(SECOND, KEY), answered_s * SECOND
+    run.fault("unlink", "a:b", removed_s, removed_s + 0.1)
+    run.history += [
+        r.Killed(2 * SECOND, "a", "x"),
+        r.Resumed(2 * SECOND + MS, "a", "x", name, 0),
+        r.LookedUp(at, "a", "x", name, at, "unconfirmed"),
+    ]
+    assert ("standstill" in run.found()) == is_found
+
+
 def test_a_slow_link_may_be_silent_for_longer(run):
     run.links["a:b"] = structs.replace(LINK, success_prob=1e-6)
     key_order_with_a_gap(run, 40)
@@ -206,6 +222,17 @@ def test_a_fault_that_leaves_the_link_serving_excuses_no_standstill(run, action,
     key_order_with_a_gap(run, 20)
     run.fault(action, "a", 0, 100, value)
     assert run.found() == {"standstill"}
+
+
+@fails_if("both_hosts_are_lost", "the audit does not know that the link waits for an operator")
+def test_an_order_may_stand_still_on_a_link_that_cannot_serve(run, both_hosts_are_lost):
+    run.measure(2 * SECOND, run.submit(SECOND, KEY), 20)
+    if both_hosts_are_lost:
+        run.fault("move", "a", 3, 5)
+        run.fault("move", "b", 3, 5)
+    else:
+        run.fault("cut", "a:b", 3, 1000)
+    assert "standstill" not in run.found()
 
 
 def test_a_slow_reader_slows_its_own_order(run):

@@ -6,6 +6,7 @@ from msgspec import structs
 from entlink.lab.audit import records as r
 from entlink.lab.audit.evidence.links import MS, SECOND
 from tests.support.histories import END, KEY, SENSING
+from tests.support.open_bugs import fails_if
 
 DEADLINE = SECOND + 200 * MS
 
@@ -77,6 +78,18 @@ def test_a_cpu_that_is_measured_to_be_slow_gets_longer_for_its_queue(run, chore_
     run.history.append(r.Frozen(DEADLINE, "*", "*", DEADLINE + 50 * MS))
     run.history.append(r.Timed(0, 0, chore_ns=1000 * chore_us))
     assert run.found() == {found}
+
+
+@fails_if("caches_are_cold", "many short freezes: the audit prices each outcome as if it were warm")
+def test_outcomes_that_queue_between_many_short_freezes_are_not_late(run, caches_are_cold):
+    """After each of four freezes, the process runs to tell its queue of 16 outcomes."""
+    frozen_ns, ran_ns = 22 * MS, 4 * (MS // 2 if caches_are_cold else MS // 10)
+    run.failed_order()
+    told = DEADLINE + 4 * (frozen_ns + ran_ns)
+    for at in range(DEADLINE, told, frozen_ns + ran_ns):
+        run.history.append(r.Frozen(at, "a", "x", at + frozen_ns))
+    run.change(r.Outcome, "a", t=told, behind=16)
+    assert "late_outcome" not in run.found()
 
 
 def test_a_stall_that_may_be_the_process_s_own_leaves_the_timing_undecided(run):
@@ -263,6 +276,17 @@ def test_restarts_hasten_it_only_for_an_order_that_was_full_or_stopped(
     run.history += r.Killed(3 * SECOND, "a", "x"), r.Resumed(*about, pairs)
     run.history.append(r.LookedUp(*about, 5 * SECOND, "unconfirmed"))
     run.history += [r.Cancelled(cancelled_s * SECOND, "b", "x", name)] if cancelled_s else []
+    assert ("needless_unconfirmed" in run.found()) == is_hasty
+
+
+@pytest.mark.parametrize(("removed_s", "is_hasty"), [(0.5, True), (3.5, False), (9, True)])
+def test_a_removal_stops_only_an_order_that_is_open(run, removed_s, is_hasty):
+    run.measure(2 * SECOND, name := run.submit(SECOND, KEY), 39)
+    run.fault("kill", "*", 3, 4)
+    run.fault("unlink", "a:b", removed_s, removed_s + 0.1)
+    about = 5 * SECOND, "a", "x", name
+    run.history += r.Killed(3 * SECOND, "a", "x"), r.Resumed(*about, 39)
+    run.history.append(r.LookedUp(*about, 5 * SECOND, "unconfirmed"))
     assert ("needless_unconfirmed" in run.found()) == is_hasty
 
 

@@ -152,6 +152,14 @@ def test_it_warns_of_delays_from_a_run_that_refused_in_its_slow_moments(
     assert "refused 60% of its orders for being slow" in output
 
 
+def test_delays_too_uneven_for_a_virtual_link_are_named_as_the_cause(entlink, scenario, tmp_path):
+    rows = ["handover_ms,answer_ms,submit_ms", *["0.5,4,0"] * 30, *["500,4,0"] * 10]
+    (tmp_path / "results.csv").write_text("\n".join(rows))
+    status, output = entlink("plan", scenario(ROOMY, 0.1), "--orders", 4, "--delays", tmp_path)
+    assert status == 2 and output.endswith("is not serving\n")
+    assert "a tenth of the hand-overs took 1000 times the median" in output
+
+
 def test_the_parts_of_a_scenario_keep_their_faults():
     orders = [blocks.order(random.Random(1), at_s, "x", ROOMY, ONE_PAIR) for at_s in range(8)]
     runs = recorded_traffic(Scenario([ROOMY], orders, [Fault(1, "dark", "*", 2, 0)]), ROOMY, 8)

@@ -15,7 +15,7 @@ from entlink.runtime.config.addresses import free_ports
 from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S
 
-HOST, STANDBY = "127.0.0.1", "127.0.9.2"
+HOST, STANDBY, FURTHER = "127.0.0.1", "127.0.9.2", "127.0.9.4"
 
 
 @pytest.fixture(autouse=True)
@@ -93,6 +93,23 @@ def test_a_client_turns_to_the_standby(former):
                 old.die()
             new = await stage.node(STANDBY, 1)
             await until(lambda: session.client_id in new.clients and session.connected)
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize("first", ["dead", "paused", "replaced"])
+def test_a_client_follows_to_a_further_standby_and_back(first):
+    async def play():
+        async with staged() as stage:
+            old, who = await stage.node(HOST, 0), stage.credential()
+            session = stage.connection(replace(who, further_standbys=(FURTHER,))).session
+            await until(lambda: session.connected)
+            if first != "dead":
+                await stage.node(STANDBY, None if first == "paused" else 1)
+            new = await stage.node(FURTHER, 2)
+            await until(lambda: session.client_id in new.clients and session.connected)
+            old.clients, old.incarnation = [], 3
+            await until(lambda: session.client_id in old.clients and session.connected)
 
     asyncio.run(play())
 

@@ -1,5 +1,6 @@
 """However a program, its threads, its children or its sockets end, no call is left waiting."""
 
+import _thread
 import asyncio
 import multiprocessing
 import os
@@ -278,6 +279,23 @@ def test_a_slow_name_server_delays_the_first_dial_and_no_other(node, monkeypatch
             assert node.take().app == "alice"
     finally:
         at_end.set()
+
+
+def test_the_loop_runs_on_while_a_look_up_s_thread_waits_for_a_cpu(monkeypatch):
+    """The loop tells outcomes, and a starved machine can take 100 ms to run a new thread."""
+    has_turned, had_turned, start = threading.Event(), [], _thread.start_new_thread
+
+    def starved(work):
+        return lambda *args: (had_turned.append(has_turned.wait(PATIENCE_S)), work(*args))
+
+    async def look_up():
+        asyncio.get_running_loop().call_soon(has_turned.set)
+        return await dialling.BackgroundResolver("localhost", 1).addresses()
+
+    monkeypatch.setattr(threading.Thread, "_bootstrap", starved(threading.Thread._bootstrap))
+    monkeypatch.setattr(_thread, "start_new_thread", lambda work, args: start(starved(work), args))
+    assert asyncio.run(look_up())
+    assert had_turned == [True]
 
 
 def test_a_thread_redials_a_name_after_the_main_thread_has_returned(node):

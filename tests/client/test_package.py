@@ -1,5 +1,6 @@
 """The package's front door, its credential files and its published schema."""
 
+import json
 import re
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import entlink
 from entlink.client import schema
 
 DOCS = Path(__file__).parents[2] / "docs"
+APPLICATIONS_COMMANDS = "order", "receive", "reserve"
 
 
 def modules_after(code):
@@ -24,13 +26,13 @@ def test_the_client_loads_only_when_it_is_used_and_numpy_not_even_then():
     assert "numpy" not in modules_after("from entlink import *; Client, AsyncClient")
 
 
-@pytest.mark.parametrize("command", ["status", "dashboard", "up", "plan", "order", "receive"])
+@pytest.mark.parametrize("command", ["status", "dashboard", "up", "plan", *APPLICATIONS_COMMANDS])
 def test_a_command_works_without_the_module_in_c_or_says_what_to_install(command):
     script = "import runpy, sys; sys.modules['entlink._native'] = None"
     script += "; runpy.run_module('entlink', run_name='__main__')"
     run = [sys.executable, "-c", script, command, "--help"]
     done = subprocess.run(run, capture_output=True, text=True)
-    if command in ("order", "receive"):
+    if command in APPLICATIONS_COMMANDS:
         assert done.returncode == 0
     else:
         assert done.returncode == 2 and "client-only" in done.stderr
@@ -66,6 +68,33 @@ def test_the_published_schema_is_current():
     published = (DOCS / "client-protocol.schema.json").read_text()
     fix = "python -m entlink.client.schema > docs/client-protocol.schema.json"
     assert published == schema.render(), f"run: {fix}"
+
+
+def descriptions():
+    """Each type of the schema and each of its fields, with its description or None."""
+    for name, definition in json.loads(schema.render())["$defs"].items():
+        if name not in ("Request", "Event"):
+            yield name, definition.get("description")
+        for field, part in definition.get("properties", {}).items():
+            yield f"{name}.{field}", part.get("description")
+
+
+def test_the_schema_describes_every_type_and_field():
+    missing = [name for name, text in descriptions() if not text]
+    assert missing == [], "give each a docstring, or a line in client/schema.toml"
+
+
+def test_a_field_with_no_description_is_found(tmp_path, monkeypatch):
+    texts = re.sub(r"\nuptime_s = .*", "", schema.TEXTS.read_text())
+    monkeypatch.setattr(schema, "TEXTS", tmp_path / "schema.toml")
+    schema.TEXTS.write_text(texts)
+    assert [name for name, text in descriptions() if not text] == ["Report.uptime_s"]
+
+
+def test_no_description_outlives_its_field_or_repeats_a_docstring():
+    published = {text for _, text in descriptions()}
+    tables = tomllib.loads(schema.TEXTS.read_text()).values()
+    assert [text for table in tables for text in table.values() if text not in published] == []
 
 
 def test_the_version_is_new_and_is_stated_in_one_place():

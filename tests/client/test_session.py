@@ -139,8 +139,8 @@ def test_a_rejected_session_closes_and_fails_its_orders(answer):
         ({"terms": Terms("keep", 1, 0.9, math.nan)}, "terms.deadline_ms"),
         ({"terms": Terms("store", 1, 0.9, 200)}, "terms.mode"),
         ({"terms": Terms("measure", 1, 0.9, 200, together=True)}, "only to stored pairs"),
-        ({"peer": "b c"}, "peer"),
-        ({"id": "a/b"}, "id"),
+        ({"peer": "b c"}, "a name of 1 to 64 letters, .* at `peer`"),
+        ({"id": "a/b"}, "an ID of 1 to 64 letters, .* at `id`"),
         ({"bases": ()}, "bases"),
         ({"bases": (Basis(weight=0),)}, "weight"),
         ({"bases": (Basis(weight=1e308),) * 2}, "weight"),
@@ -194,7 +194,12 @@ def test_garbage_from_the_node_is_a_protocol_error(line):
 
 
 @pytest.mark.parametrize(
-    "why", ["Object contains unknown field `opened`", "Invalid value 'choose' - at `$.type`"]
+    "why",
+    [
+        "Object contains unknown field `opened`",
+        "Invalid value 'choose' - at `$.type`",
+        "Expected `str` matching regex '^[A-Za-z0-9_.:-]{1,64}' - at `$.id`",
+    ],
 )
 def test_a_node_that_does_not_know_a_later_request_runs_an_earlier_release(why):
     script = Script()

@@ -14,7 +14,6 @@ import entlink
 from entlink.cli import main
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import PATIENCE_S, eventually
-from tests.support.open_bugs import fails_if
 
 HOUR = timedelta(hours=1)
 NOON = (datetime.now(UTC) + 48 * HOUR).replace(hour=12, minute=0, second=0, microsecond=0)
@@ -117,7 +116,24 @@ def test_no_order_waits_for_a_window_that_opens_after_its_deadline(alice):
         alice.create_keep("c", "bob", **TERMS | {"deadline_ms": 3_600_000}, window=window)
 
 
-@fails_if("is_removed", "the client asks only the links that the node still has")
+def test_a_link_that_cannot_answer_keeps_no_other_from_cancelling(cluster):
+    with entlink.Client(cluster.credential("b", "alice"), timeout_s=PATIENCE_S) as alice:
+        for peer in "ac":
+            alice.reserve(peer, **SMALL, start=NOON, end=NOON + HOUR, id="noon")
+        cluster.supervisor.kill("a")
+        alice.timeout_s = 8
+        with pytest.raises(entlink.NodeBusy, match="node a has yet to confirm"):
+            alice.cancel_window("noon")
+        eventually(lambda: alice.windows(peer="c")[0].ended == "cancelled")
+
+
+@pytest.mark.parametrize("call", ["windows", "cancel_window"])
+def test_a_window_is_named_by_text(alice, call):
+    with pytest.raises(entlink.InvalidRequest, match="`window` must be a Window"):
+        getattr(alice, call)(5)
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_all_windows_of_an_id_are_found(cluster, alice, run, is_removed):
     alice.reserve("a", **SMALL, start=NOON, end=NOON + HOUR, id="noon")
     if is_removed:
@@ -125,6 +141,21 @@ def test_all_windows_of_an_id_are_found(cluster, alice, run, is_removed):
         cluster.supervisor.reload()
         eventually(lambda: alice.windows(peer="a")[0].ended)
     assert alice.windows("noon") == alice.windows(peer="a")
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_windows_outlive_the_loss_of_both_disks(cluster, run, workers):
+    assert run("workers", workers, "b")[0] == run("restart", "b")[0] == 0
+    with entlink.Client(cluster.credential("b", "alice"), timeout_s=PATIENCE_S) as alice:
+        kept, gone = (alice.reserve("a", **SMALL, start=NOON, end=NOON + HOUR) for _ in range(2))
+        windows = {kept, *alice.cancel_window(gone)}
+        eventually(lambda: "cancelled" in run("windows")[1])
+        for step in cluster.supervisor.wipe, cluster.supervisor.start:
+            for node in "ab":
+                step(node)
+    cluster.supervisor.wait_ready()
+    with entlink.Client(cluster.credential("b", "alice"), timeout_s=PATIENCE_S) as alice:
+        eventually(lambda: {*alice.windows(peer="a")} == windows)
 
 
 def test_the_commands_reserve_list_record_and_cancel(run):

@@ -1,13 +1,14 @@
 """A capacity finds the rate that fills its cores, whatever an order costs."""
 
-from collections import Counter
+from collections import Counter, deque
 from heapq import heapreplace
 from random import Random
+from statistics import fmean
 
 import pytest
 
 from entlink.link.capacity import MACHINE, PROCESS, Capacity
-from entlink.model.machine import SHARED_CELLS
+from entlink.model.machine import EXPECTS_BUSY_DISK, SHARED_CELLS
 from entlink.model.time import MS, SECOND, US
 
 CORES = 8
@@ -21,7 +22,7 @@ def timers_wait(capacity, wait_ns):
     capacity.timer_ran(wait_ns // 4, 1 / 30)
 
 
-def flood(capacity, cost_ns, per_ms, for_ms, lateness=timers_wait, cores=1):
+def flood(capacity, cost_ns, per_ms, for_ms, lateness=timers_wait, cores=1, note_work=int):
     """Returns how many orders began in each second. They are worked off by so many `cores`."""
     random, work, begun, backlog_ns = Random(1), Counter(), Counter(), 0
     for ms in range(for_ms):
@@ -30,6 +31,7 @@ def flood(capacity, cost_ns, per_ms, for_ms, lateness=timers_wait, cores=1):
         backlog_ns -= done_ns
         capacity.watch(now)
         capacity.spend(done_ns, now)
+        note_work(done_ns)
         lateness(capacity, int(backlog_ns / cores))
         for _ in range(int(per_ms + random.random())):
             capacity.ask(1, now)
@@ -59,6 +61,20 @@ def test_a_machine_learns_how_much_of_it_the_nodes_can_have(cost_us, usable):
     most = usable * CORES * SECOND / (cost_us * US)
     begun = flood(machine(), cost_us * US, 3 * most / 1000, 5000, lateness, usable * CORES)
     assert 0.75 < sum(begun[2:]) / 3 / most < 1
+
+
+@pytest.mark.parametrize(("has_busy_disk", "least_us", "most_us"), [(0, 950, 1200), (1, 550, 800)])
+def test_a_machine_with_a_busy_disk_is_full_at_less_lateness(has_busy_disk, least_us, most_us):
+    capacity, waits_ns, used = machine(), [], deque([0], maxlen=100)
+    capacity.cells[EXPECTS_BUSY_DISK] = has_busy_disk
+
+    def lateness(capacity, _):
+        share = sum(used) / len(used) / MS / CORES
+        waits_ns.append(int(MS * share / (1.01 - share)))  # as in a queue
+        capacity.timer_ran(waits_ns[-1], 1 / 30)
+
+    flood(capacity, 2 * MS, 8, 10_000, lateness, CORES, used.append)
+    assert least_us < fmean(waits_ns[-3000:]) / US < most_us
 
 
 def test_lateness_that_the_nodes_do_not_cause_holds_no_order_up():

@@ -52,3 +52,14 @@ def test_a_flows_cheap_orders_do_not_shut_out_its_dear_ones():
     passed = let_through(range(SECOND, SECOND + 600 * GAP_NS, 10 * MS), ONE_PAIR, MEASURED)
     assert passed.count(MEASURED) == pytest.approx(200, rel=0.15)
     assert passed.count(ONE_PAIR) == pytest.approx(200, rel=0.15)
+
+
+def test_a_flow_that_is_put_off_with_turns_to_spare_is_not_told_to_retry_in_the_past():
+    load, ticket = Load(), Ticket("a/app/1", "app", ONE_PAIR, (), 1)
+    load.cpu_ns = lambda: 1
+    ration = Ration(load, None)
+    ration.peer_says(Strain(SECOND, MS), SECOND)
+    ration.objection(ticket, SECOND)
+    for _ in range(100):
+        load.book(True, 10 * SECOND)
+    assert ration.objection(ticket, 10 * SECOND).retry_after_ms > 0

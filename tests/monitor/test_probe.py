@@ -1,10 +1,15 @@
 """The questions to one node take turns, and share what a silent node costs."""
 
 import asyncio
+import socket
 
+from entlink import Credential
 from entlink.client.errors import NodeUnreachable
 from entlink.monitor import probe
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.setup import create_network
+from tests.support.cluster import FAST
+from tests.support.open_bugs import fails_if
 
 
 def test_questions_that_wait_behind_a_silence_do_not_wait_for_it_again(monkeypatch, tmp_path):
@@ -25,3 +30,21 @@ def test_questions_that_wait_behind_a_silence_do_not_wait_for_it_again(monkeypat
     monkeypatch.setattr(probe, "AsyncClient", Silent)
     assert asyncio.run(ask_twice()) == [probe.NoAnswer("no answer")] * 7
     assert len(dials) == 2
+
+
+@fails_if("is_starved", "`status` short of CPU: its own wait counts against the node's time")
+def test_a_node_that_listens_is_found_however_long_the_asker_waits_for_a_cpu(
+    monkeypatch, tmp_path, is_starved
+):
+    layout, timeout_s = create_network(tmp_path, {("a", "b"): FAST}, {}), 600
+    who, connect = Credential.load(layout.credential("a", "operator")), probe.dialling.connect
+
+    async def lose_the_cpu_and_connect(address):
+        loop = asyncio.get_running_loop()
+        loop.time = lambda now=loop.time: now() + 2 * timeout_s * is_starved
+        await asyncio.sleep(0)
+        return await connect(address)
+
+    monkeypatch.setattr(probe.dialling, "connect", lose_the_cpu_and_connect)
+    with socket.create_server((who.host, who.port)):
+        assert asyncio.run(probe.NodeProbe(layout, "a", timeout_s).locate()) is None

@@ -94,6 +94,11 @@ def test_a_mistake_is_named(run, command, complaint):
     assert (status, out) == (2, "") and complaint in err
 
 
+def test_a_bill_says_which_applications_the_network_lacks(run):
+    notes = run("usage", "--csv", "--app", "alcie", "--app", "a/alice", "--receiver", "bob")[2]
+    assert notes.count("no application") == 1 and "now has no application 'alcie'" in notes
+
+
 @contextmanager
 def following(cluster, cursor):
     words = "orders", "--json", "--follow", "--after", cursor, "-d", cluster.layout.directory

@@ -18,6 +18,7 @@ from entlink.monitor.events import Events
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
 from entlink.wire import client_messages as wire
+from tests.support.clocks import SkippingLoop
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
 from tests.support.monitor import running_dashboard
@@ -141,6 +142,39 @@ def test_only_a_few_nodes_are_asked_at_once_unless_they_are_slow(
     monkeypatch.setattr(sweep, "_SLOW_S", slow_s)
     assert len(sweep.sweep(Layout(tmp_path), [*map(str, range(50))], 1)) == 50
     assert max(counts) == most
+
+
+def test_a_busy_cpu_does_not_draw_in_ever_more_nodes(monkeypatch, tmp_path):
+    """Each answer takes 20 ms of one CPU, after a stall. With more at once, they would time out."""
+    cpu, waits_s = asyncio.Lock(), []
+
+    async def ask(_probe):
+        began_s = asyncio.get_running_loop().time()
+        async with cpu:
+            await asyncio.sleep(0.02 if waits_s else 0.6)
+        waits_s.append(asyncio.get_running_loop().time() - began_s)
+
+    monkeypatch.setattr(sweep.NodeProbe, "inspect_afresh", ask)
+    with asyncio.Runner(loop_factory=SkippingLoop) as runner:
+        monkeypatch.setattr(sweep.asyncio, "run", runner.run)
+        sweep._ask(Layout(tmp_path), [*map(str, range(500))], 2)
+    assert len(waits_s) == 500 and max(waits_s) < 2
+
+
+def test_knocks_take_turns_too(monkeypatch, tmp_path):
+    knocking, counts = set(), []
+
+    async def locate(probe):
+        knocking.add(probe.node)
+        counts.append(len(knocking))
+        await asyncio.sleep(0)
+        knocking.remove(probe.node)
+        return sweep.NoAnswer("nothing listens there")
+
+    monkeypatch.setattr(sweep.NodeProbe, "locate", locate)
+    monkeypatch.setattr(sweep, "_SLOW_KNOCK_S", 3600)
+    assert len(sweep.sweep(Layout(tmp_path), [*map(str, range(50))], 1)) == 50
+    assert max(counts) == sweep._AT_ONCE
 
 
 @pytest.mark.parametrize("workers", [1, 2])

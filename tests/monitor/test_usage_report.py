@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.monitor.usage_report import UsageReport
-from entlink.wire.queries import GetUsage, Selection
+from entlink.wire.queries import Coverage, GetUsage, Selection, UsageAnswer
 from tests.support.recording import HOUR, HOUR_MS, Host, order, span
 
 JANUARY_30 = HOUR + 15 * 24
@@ -86,3 +86,11 @@ def test_a_name_stays_text_in_a_spreadsheet(store, name):
     fill(store, f"a/{name}")
     (row,) = written(store, "total", "csv")
     assert (row["node"], row["app"]) == ("a", f"'{name}")
+
+
+def test_the_end_of_a_presumed_hour_is_not_given_as_the_time_of_a_restart():
+    hour = Coverage("a:b", "presumed", 0, presumed=[(HOURS[0] * 3600, HOURS[1] * 3600)])
+    report = UsageReport(GetUsage(Selection(since=HOURS[0]), "hour"), "recorder.0", {})
+    list(report.links_in([UsageAnswer(links=[hour], rows=[])], [], lambda _: True))
+    (note,) = report.notes({})
+    assert "on a:b, so usage between 2027-01-30T00:00:00Z and 2027-01-30T01:00:00Z is" in note

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from entlink.model.time import NEVER
 from entlink.records.coverage import Known
 from entlink.wire import queries
 from entlink.wire.recording import OldUsage
@@ -40,7 +41,7 @@ def test_a_silent_link_is_unverified_unless_it_was_removed(host):
     host.vouch()
     host.now_s += 100
     assert host.coverage().state == "complete"
-    assert host.ask(queries.GetUsage(), host.now_s).links[0].state == "unverified"
+    assert host.ask(queries.GetUsage(), {}).links[0].state == "unverified"
     host.now_s += 100
     assert host.coverage().unverified == [(START_S + 3000, host.now_s + 1)]
     host.send(spans=[span(START_MS, START_MS + 3_001_000, is_removed=True)])
@@ -96,7 +97,7 @@ def test_too_many_spans_never_make_a_hole_complete(seed):
     for start in rng.sample(range(1, 5000), 1200):
         known.add_span(span(start * 1000, (start + 1) * 1000, lost=rng.random() < 0.5), 10**6)
         covered.add(start)
-    coverage = known.coverage("a:b", queries.Selection(), 10**6, 0)
+    coverage = known.coverage("a:b", queries.Selection(), 10**6, None)
     named = {s for times in coverage.gaps + coverage.presumed for s in range(*times)}
     assert named >= set(range(min(covered), max(covered))) - covered
     assert max(len(known.covered), len(known.losses)) == 256
@@ -108,9 +109,39 @@ def test_a_store_that_lost_everything_names_the_time_since_the_link_began(host):
     assert host.coverage().gaps == [(began_ms // 1000, START_S)]
 
 
-@pytest.mark.xfail(strict=True, reason="an old span that is stored late counts as an answer")
-def test_a_recorder_that_is_behind_does_not_call_the_running_hour_complete():
-    known, asked_at_s = Known(), START_S + 60
-    known.add_span(span(START_MS, START_MS + 30_000), asked_at_s + 1)
-    coverage = known.coverage("a:b", queries.Selection(), asked_at_s + 2, asked_at_s)
-    assert coverage.state == "unverified"
+def state_after(host, ref):
+    return host.ask(queries.GetUsage(), host.recorder.proof(ref)).links[0].state
+
+
+def answer_to(host, ref, **fields):
+    host.send(spans=[replace(span(START_MS, host.now_s * 1000), hurry=ref, **fields)])
+
+
+def test_a_recorder_that_is_behind_does_not_call_the_running_hour_complete(host):
+    (earlier, _), (ref, _) = host.recorder.hurry(), host.recorder.hurry()
+    host.now_s += 1
+    answer_to(host, earlier)
+    assert (state_after(host, earlier), state_after(host, ref)) == ("complete", "unverified")
+    answer_to(host, ref)
+    assert state_after(host, ref) == "complete"
+
+
+def test_a_lone_end_s_answer_counts_only_once_it_is_believed(host):
+    host.vouch()
+    answer_to(host, 1, is_alone=True)
+    assert state_after(host, 1) == "unverified"
+    host.recorder.believe(host.recorder.take_lone_spans())
+    host.recorder.commit(host.now_s)
+    assert state_after(host, 1) == "complete"
+
+
+def test_a_proof_does_not_hold_for_a_store_that_lacks_its_span(host):
+    host.vouch()
+    proof = {"a:b": host.now_s * 1000 + 1}
+    assert host.ask(queries.GetUsage(), proof).links[0].state == "unverified"
+
+
+def test_a_removed_link_needs_proof_only_if_it_has_been_added_again(host):
+    host.send(spans=[span(START_MS, START_MS + 1000, is_removed=True)])
+    assert host.ask(queries.GetUsage(), {}).links[0].state == "complete"
+    assert host.ask(queries.GetUsage(), {"a:b": NEVER}).links[0].state == "unverified"

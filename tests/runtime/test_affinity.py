@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from entlink.model.machine import EXPECTS_BUSY_DISK
 from entlink.model.time import NEVER
 from entlink.runtime import linux
 from entlink.runtime.io.loop import Loop
@@ -88,6 +89,7 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     machine = large_machine(60, cpus)
     machine.interrupts[disks_cpu] += per_s // 4
     machine.run(1, busy=[0.7] * cpus)
+    assert machine.affinity.expects_busy_disk == is_left
     usable = [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
     machine.confined.pop(100, None)
     machine.affinity.assign("n0", 99)
@@ -97,6 +99,7 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     assert used == {*usable[cpus // 8 :] * is_left}
     machine.run(0.25, busy=[0.1] * cpus)
     assert list(machine.confined.values()) == [list(range(cpus))] * 64 * is_left
+    assert machine.affinity.expects_busy_disk == (cpus >= 16)
 
 
 def test_each_node_keeps_to_a_few_cpus_beside_a_busy_disk():
@@ -185,6 +188,17 @@ def test_parts_are_not_pinned_if_unwanted_or_under_a_quota(
     with closing(Loop()) as loop:
         fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=pin)
         assert (fleet.tend() != NEVER) == reviewed
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_the_nodes_are_told_of_a_busy_disk(tmp_path, monkeypatch, is_busy):
+    monkeypatch.setattr(linux, "cpu_quota", lambda: math.inf)
+    with closing(Loop()) as loop:
+        fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=True)
+        fleet._affinity.expects_busy_disk = is_busy  # A first review only takes readings.
+        fleet._gauge[EXPECTS_BUSY_DISK] = not is_busy
+        fleet.tend()
+        assert fleet._gauge[EXPECTS_BUSY_DISK] == is_busy
 
 
 STARTS_A_THREAD_AND_A_WORKER = """

@@ -240,3 +240,15 @@ def test_only_a_renewed_application_finds_its_order_again(cluster, edits, node):
         if edits != ["renew"]:
             with Client(layout.credential("a", "operator"), timeout_s=PATIENCE_S) as operator:
                 eventually(lambda: operator.look_up(order.name).reason == "cancelled")
+
+
+@pytest.mark.parametrize(
+    ("hosts", "advice"),
+    [((), "Run `entlink reload`"), (("192.0.2.1",), "Export"), ((HOST, "127.0.0.2"), "Export")],
+)
+def test_an_edit_asks_for_an_export_unless_the_only_host_is_loopback(
+    tmp_path, capsys, hosts, advice
+):
+    layout = create_network(tmp_path / "net", {("a", "b"): FAST}, hosts=hosts)
+    assert command(layout, "app", "add", "carol", "a") == 0
+    assert capsys.readouterr().out.splitlines()[-1].startswith(advice)

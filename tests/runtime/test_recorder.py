@@ -365,6 +365,44 @@ def test_bills_move_to_a_database_which_two_recorders_then_share(postgres, bille
     assert_stored(layout, 2, ["recorder.2", "recorder.3"], ("incomplete",))
 
 
+@pytest.mark.parametrize("kind", ["twins", "workers", "database"])
+def test_a_late_answer_to_an_earlier_question_proves_nothing(kind, request, make_cluster, capsys):
+    """Two recorders share the database, and each has both ends of one link."""
+    links = {("a", "b"): FAST, ("b", "d"): FAST, ("d", "e"): FAST}
+    url = request.getfixturevalue("postgres").new_database() if kind == "database" else None
+    cluster = make_cluster(links, records=url)
+    layout, supervisor = cluster.layout, cluster.supervisor
+    if url:
+        assert command(layout, "recorder", "add", "--records", url) == 0
+        supervisor.reload()
+    elif kind == "workers":
+        assert command(layout, "workers", 2, "b") == command(layout, "restart", "b") == 0
+    recorders = [*load_network(layout).recorders]
+
+    def switch(action, parts):
+        for part in parts:
+            getattr(supervisor, action)(part)
+
+    assert_serves(layout)
+    eventually(lambda: usage(layout, capsys)["complete"])
+    switch("pause", "ab")
+    for recorder in recorders if not url else ():
+        ask_only(layout, recorder, GetUsage(), UsageAnswer)
+    assert not usage(layout, capsys, "--timeout", 1)["complete"]
+    switch("pause", recorders)
+    switch("resume", "ab")
+    await_link(layout, "a", "b")  # That places the second order.
+    switch("pause", "ab")
+    switch("resume", recorders)
+    states = {
+        each["link"]: each["state"] for each in usage(layout, capsys, "--timeout", 1)["links"]
+    }
+    assert states["a:b"] == "unverified"
+    switch("resume", "ab")
+    eventually(lambda: usage(layout, capsys)["complete"])
+    assert_billed(layout, capsys, "a:b", 2)
+
+
 def test_only_the_hosts_of_recorders_get_the_password(tmp_path):
     url, hosts = "postgresql://entlink:s3cret@127.0.0.1:1/bills", ["127.0.0.1", "127.0.0.2"]
     layout = create_network(tmp_path / "first", PAIR, hosts=hosts, records=url)

@@ -1,3 +1,4 @@
+import _thread
 import json
 import os
 import signal
@@ -5,6 +6,8 @@ import socket
 import stat
 import subprocess
 import sys
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -199,3 +202,20 @@ def test_a_node_loads_neither_the_simulator_nor_numpy():
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "entlink.node.node" in modules
     assert not {"numpy", "asyncio", "entlink.simulator"} & set(modules)
+
+
+@pytest.mark.timeout(60)
+def test_a_signal_that_interrupts_no_system_call_still_ends_the_wait(tmp_path):
+    """So it is with one that comes just before the call begins."""
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with Supervisor(create_network(tmp_path, CHAIN)) as supervisor:
+            began_s, rescue = time.monotonic(), threading.Timer(30, supervisor.close)
+            rescue.start()
+            with pytest.raises(KeyboardInterrupt):
+                threading.Timer(0.5, _thread.interrupt_main, [signal.SIGUSR1]).start()
+                supervisor.wait()
+            rescue.cancel()
+            assert time.monotonic() - began_s < 30
+    finally:
+        signal.signal(signal.SIGUSR1, before)

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from entlink import Client
 from entlink.runtime.config import files
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.network_file import load_network
@@ -218,6 +219,14 @@ def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, c
     out, notes = capsys.readouterr()
     states = {(row["link"], row["state"]) for row in csv.DictReader(io.StringIO(out))}
     assert states == {("a:b", "presumed"), ("b:c", "complete")} and "old disks" in notes
+
+
+def test_a_node_counts_no_recorder_among_its_clients(make_cluster, capsys):
+    layout = make_cluster(CHAIN).layout
+    assert_serves(layout)
+    assert_billed(layout, capsys, "a:b", 1)
+    with Client(layout.credential("c", "operator"), timeout_s=PATIENCE_S) as operator:
+        eventually(lambda: operator.inspect().clients == 1)
 
 
 def test_filters_choose_rows(make_cluster, capsys):

@@ -26,6 +26,7 @@ from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order
 
 HUB, PEERS = "a", "bcd"
@@ -272,6 +273,20 @@ def test_a_large_archive_is_shared_out_by_several_processes(tmp_path, monkeypatc
         ledgers.divide(tmp_path, after, "a", cpus)
     assert ledgers.division_in(tmp_path) == (before if is_full else after)
     assert contents(tmp_path) == expected
+
+
+@fails_if("are_many", "a hub with another number of workers copies its archive before it serves")
+def test_a_change_of_division_takes_no_longer_with_more_finished_orders(
+    tmp_path, monkeypatch, are_many
+):
+    with closing(open_ledger(tmp_path, 3600, owner="a")) as ledger:
+        for position, link in enumerate(LINKS * (100 if are_many else 1), 1):
+            ledger.file(ArchivedOrder(f"o{position}", link, position, position, bytes(1000)))
+        ledger.checkpoint([], now=0)
+    written, put = [], RealFile.put
+    monkeypatch.setattr(RealFile, "put", lambda *args: written.append(args[2]) or put(*args))
+    ledgers.divide(tmp_path, Division.even(LINKS, 2), "a")
+    assert sum(map(len, written)) < 50_000 * len(LINKS)
 
 
 def test_another_nodes_disk_is_not_divided(tmp_path):

@@ -12,10 +12,14 @@ RULES = resources.files("entlink.monitor") / "alerts.yml"
 _TIME = "entlink_snapshot_timestamp_seconds"
 
 
-def promtool(*words):
+def require(program):
     """CI sets the variable, so that it cannot skip these tests unnoticed."""
-    if not (shutil.which("promtool") or os.environ.get("ENTLINK_TEST_PROMTOOL")):
-        pytest.skip("promtool is not installed")
+    if not (shutil.which(program) or os.environ.get("ENTLINK_TEST_PROMTOOL")):
+        pytest.skip(f"{program} is not installed")
+
+
+def promtool(*words):
+    require("promtool")
     ran = subprocess.run(["promtool", *map(str, words)], capture_output=True, text=True)
     assert ran.returncode == 0, ran.stdout + ran.stderr
 

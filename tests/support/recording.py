@@ -101,9 +101,9 @@ class Host:
                 break
         return self.ask(queries.GetState()).changes > before
 
-    def ask(self, question, heard_since_s=None):
+    def ask(self, question, proof=None):
         question = msgpack.decode(msgpack.encode(question), type=queries.Question)
-        found = answer(self.store, question, self.now_s, heard_since_s)
+        found = answer(self.store, question, self.now_s, proof)
         return msgpack.decode(msgpack.encode(found), type=queries.Answer)
 
     def every(self, question, field="rows"):

@@ -39,9 +39,13 @@ def start_etcd(folder, *options):
 class Site:
     """Leases last an hour and end when the test says, so a slow machine moves nothing by itself."""
 
-    def __init__(self, folder, stack, links, hosts=(A, B, C), spares=(SPARE,), lease_s=AN_HOUR):
+    def __init__(
+        self, folder, stack, links, hosts=(A, B, C), spares=(SPARE,), lease_s=AN_HOUR, standbys=None
+    ):
         self.etcd = stack.enter_context(start_etcd(folder / "etcd"))
-        plan = TakeoverPlan(Takeover((self.etcd.url,), lease_s, AN_HOUR), spares)
+        plan = TakeoverPlan(
+            Takeover((self.etcd.url,), lease_s, AN_HOUR), spares, standby_count=standbys
+        )
         apps = {node: APPS for ends in links for node in ends}
         self.first = create_network(
             folder / "first", links, apps, hosts=hosts, tls=True, takeover=plan

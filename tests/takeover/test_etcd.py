@@ -59,7 +59,8 @@ def test_the_processors_still_reload_once_they_have_another_standby(site, capsys
     assert command(site.layout(site.latest.processors["processor.0"].host), "reload") == 0
 
 
-def test_a_host_without_a_new_secret_serves_on_and_is_named(site, capsys, tmp_path):
+def test_a_host_without_a_new_secret_serves_on_and_is_named(make_site, capsys, tmp_path):
+    site = make_site(standbys=1)  # With two, every host would need a secret.
     said = site.said(capsys, "link", "add", links_file(tmp_path, "ac"), status=0)
     assert f"export to them: {A}, {C}, {SPARE}." in said
     assert site.said(capsys, "status").count("needs new secrets") == 3

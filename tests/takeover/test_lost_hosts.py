@@ -17,6 +17,7 @@ from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.hosts import as_0_5_0_left_it, leave_mark
+from tests.support.open_bugs import fails_if
 from tests.support.sites import AN_HOUR, SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
 
@@ -102,7 +103,7 @@ def test_a_paused_host_wakes_up_as_the_standby(make_site):
     eventually(lambda: not site.running[A].pids())
     eventually(lambda: A in site.board.notices().leased)
     await_link(site.first, "a", "b")
-    assert site.latest.nodes["a"].hosts == [SPARE, A]
+    assert site.latest.nodes["a"].hosts == [SPARE, A, C]
 
 
 def test_without_a_spare_the_other_hosts_take_the_parts(make_site):
@@ -110,6 +111,18 @@ def test_without_a_spare_the_other_hosts_take_the_parts(make_site):
     site.lose(A)
     assert site.latest.nodes["a"].host == C
     await_link(site.first, "a", "b")
+
+
+@pytest.mark.parametrize("spares", [(SPARE,), ()])
+def test_a_key_order_outlives_a_host_that_is_lost_with_its_first_standby(make_site, spares):
+    links = KEY_CHAIN | {("c", "d"): FAST, ("d", "e"): FAST}
+    site = make_site(links, hosts=(A, B, C, "127.0.1.5", "127.0.1.6"), spares=spares)
+    earlier, first = finished_order(site, "a", "b"), site.latest.nodes["a"].standby
+    assert first != site.latest.nodes["b"].host
+    with key_order(site.first, KEY_PAIRS, restarts=True) as key:
+        key.await_progress()
+        site.lose(A, first)
+    assert [state_of(site, node, earlier) for node in "ab"] == ["fulfilled"] * 2
 
 
 def test_programs_run_on_the_processor_that_was_taken_over(site, capsys):
@@ -129,7 +142,7 @@ def test_a_planned_move_back_loses_no_pair(make_site, capsys):
         key.may_end.set()
         key.await_progress()
         assert "b moves from" in site.said(capsys, "move", "--from", SPARE, status=0)
-    assert site.latest.nodes["b"].hosts == [B, SPARE]
+    assert site.latest.nodes["b"].hosts == [B, SPARE, A]
 
 
 def test_a_node_moves_to_a_third_host_once_that_stands_by_for_it(site, capsys):
@@ -145,7 +158,7 @@ def test_a_node_moves_to_a_third_host_once_that_stands_by_for_it(site, capsys):
     site.export(B)
     eventually(lambda: site.report("b"))
     site.said(capsys, *move, status=0)
-    assert site.latest.nodes["b"].hosts == [new, B] and site.latest.incarnations == {"b": 1}
+    assert site.latest.nodes["b"].hosts == [new, B, A] and site.latest.incarnations == {"b": 1}
 
 
 def test_a_host_that_is_gone_for_good_leaves_the_network(site, capsys):
@@ -155,6 +168,42 @@ def test_a_host_that_is_gone_for_good_leaves_the_network(site, capsys):
     site.said(capsys, "takeover", "setup", "--standby", "", status=0)
     assert {host: at.capacity for host, at in site.latest.hosts.items()} == {A: 7, C: 7, SPARE: 7}
     assert all(part.standby for part in site.latest.parts.values())
+
+
+def test_a_link_serves_on_once_its_node_has_lost_its_way_back(site):
+    site.lose(A)
+    await_link(site.first, "a", "b")
+    assert command(site.first, "takeover", "setup", "--standby", "") == 0
+    site.export(B, C, SPARE)
+    site.await_reports(lambda report: report.revision.number == 3 and not report.lacks)
+    for host in (SPARE, B):
+        assert command(site.layout(host), "reload") == 0
+    await_link(site.first, "a", "b")
+
+
+def test_a_network_with_one_standby_gets_a_second_and_needs_it(make_site, capsys):
+    site = make_site(standbys=1)
+    assert "Hand out" in site.said(capsys, "takeover", "setup", "--survive", 2, status=0)
+    site.export(*site.running)
+    site.await_reports(lambda report: report.revision.number == 2 and not report.lacks)
+    assert site.latest.nodes["a"].hosts == [A, SPARE, C]
+    site.lose(A, SPARE)
+    await_link(site.first, "a", "b")
+
+
+@fails_if("gets_another", "its certificate is replaced, and neither side keeps the former one")
+def test_a_further_standby_locks_out_no_credential(make_site, gets_another):
+    site = make_site(standbys=1)
+    await_link(site.first, "a", "b")
+    assert command(site.first, "takeover", "setup", "--survive", 1 + gets_another) == 0
+    assert site.report("a")
+
+
+def test_a_node_moves_to_its_second_standby_with_no_export(site):
+    await_link(site.first, "a", "b")
+    assert command(site.first, "move", "a", "--to", C) == 0
+    assert site.latest.nodes["a"].hosts == [C, A, SPARE]
+    await_link(site.first, "a", "b")
 
 
 def test_a_clean_stop_suspends_the_take_over(site, capsys):
@@ -251,7 +300,7 @@ def test_a_move_is_given_up_if_a_neighbour_changes_hosts_just_before_it(site, ca
     monkeypatch.setattr(publishing, "publish", publish_too_late)
     assert "b has just moved" in site.said(capsys, "move", "c", "--now", status=2)
     assert command(site.first, "reload") == 0
-    assert site.latest.nodes["c"].hosts == [C, SPARE] and not site.report("c").draining
+    assert site.latest.nodes["c"].hosts == [C, SPARE, A] and not site.report("c").draining
     await_link(site.first, "b", "c")
 
 

@@ -19,7 +19,9 @@ class Pair:
     def __init__(self, asker):
         self.is_cut, self.sent, self.news = False, 0, []
         self.asker, self.answerer = (self._probes(host) for host in (asker, LOST))
-        self.asker.aim(drawn(0), {LOST})
+        network = drawn(0, count=1)
+        network.hosts = {LOST: network.hosts[LOST]}
+        self.asker.aim(network)
 
     def _probes(self, host):
         made = probes.Probes(Endpoint(host, 0), UNSEALED, bool, lambda: self.news.append(host))

@@ -11,7 +11,9 @@ import pytest
 from entlink.cli import main
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.lab.bench.host_faults import HOST_ACTIONS
+from entlink.lab.bench.multihost.kit import Kit, Manifest
 from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
+from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover import recall
@@ -42,6 +44,22 @@ def test_two_faults_of_one_host_must_not_overlap(tmp_path, capsys):
     faults = [Fault(1, "cut_host", "a", 4), Fault(2, "kill_host", "*", 1)]
     assert bench(tmp_path, faults, "--virtual") == 2
     assert "strike one host at once" in capsys.readouterr().err
+
+
+def test_applications_outlive_a_host_and_its_standby_that_are_both_expendable(tmp_path):
+    need_etcd()
+    write_scenario(Scenario(LINKS, ORDERS), tmp_path / "in")
+    hosts = [f"127.0.0.{number}" for number in range(1, 6)]
+    with LocalEtcd(tmp_path / "etcd") as etcd:
+        command = ["multihost", "prepare", str(tmp_path / "in"), "--etcd", etcd.url]
+        command += "--hosts", ",".join(hosts), "--out"
+        assert main([*command, str(tmp_path / "calm")]) == 0
+        node = load_network(Kit(tmp_path / "calm" / hosts[0]).layout).nodes["z"]
+        victims = node.host, node.standby
+        assert main([*command, str(tmp_path / "kits"), "--expendable", ",".join(victims)]) == 0
+    plan = files.read(Kit(tmp_path / "kits" / hosts[0]).manifest, Manifest).plan
+    assert plan.application_hosts["z"] == node.further_standbys[0]
+    assert {*plan.application_hosts.values()}.isdisjoint(victims)
 
 
 def test_a_replay_across_machines_follows_a_host_that_is_lost_for_good(tmp_path, capsys):

@@ -14,7 +14,8 @@ from entlink.runtime import linux
 from entlink.runtime.config import revocations
 from entlink.wire.client_messages import Ok, Revoke
 from tests.support.cluster import PATIENCE_S, eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.sites import SPARE, A, B, C
 
 
@@ -78,7 +79,8 @@ def test_a_host_that_has_its_lease_and_not_the_version_fails_the_command(site, m
     assert B in said.partition("serve as before")[2] and is_denied(revoked)
 
 
-def test_a_whole_cut_fails_the_command_and_names_the_host(site, monkeypatch, capsys):
+def test_a_whole_cut_fails_the_command_and_names_the_host(make_site, monkeypatch, capsys):
+    site = make_site(standbys=1)
     monkeypatch.setattr(revocation, "ANSWER_WITHIN_S", 0.5)
     revoked = credential_of(site)
     site.kill(SPARE)  # It would take the host over.
@@ -100,6 +102,19 @@ def test_a_token_is_revoked_while_etcd_is_down(site, capsys):
     assert all(map(is_denied, revoked)) and not is_denied(credential_of(site, "bob", "a"))
     site.etcd.start()
     assert command(site.first, "app", "remove", "alice") == 0
+
+
+@fails_if("has_moved", "a knock that is denied counts as no answer")
+def test_a_revoked_client_is_told_so_wherever_its_node_runs(site, has_moved):
+    await_link(site.first, "a", "b")
+    revoked = credential_of(site, node="a")
+    assert command(site.first, "app", "remove", "alice") == 0
+    if has_moved:
+        site.lose(A)
+    eventually(lambda: site.report("a"))
+    with pytest.raises(EntlinkError) as raised, Client(revoked, timeout_s=5):
+        pass
+    assert raised.type is Denied
 
 
 def test_a_retired_token_works_on_no_host(site, monkeypatch, capsys):

@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import publishing, standbys
@@ -15,8 +16,9 @@ from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import node_config, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.memory import VersionMemory
-from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover
+from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover, check_network
 from entlink.runtime.config.vault import issue_secrets
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, plan_network
 from entlink.runtime.supervision.news import News
 from entlink.runtime.takeover import rules
@@ -27,16 +29,18 @@ LOST, SPARE = HOSTS[0], "10.0.0.9"
 SEEDS = range(20)
 
 
-def planned(links, spares=(SPARE,), hosts=HOSTS, capacity=None):
+def planned(links, spares=(SPARE,), hosts=HOSTS, capacity=None, count=None):
     network = plan_network(links, hosts=hosts)
-    TakeoverPlan(Takeover(("https://etcd.invalid",)), spares, capacity).apply_to(network)
+    settings = Takeover(("https://etcd.invalid",))
+    TakeoverPlan(settings, spares, capacity, standby_count=count).apply_to(network)
     network.revision = Revision().next()
     return network
 
 
-def drawn(seed, spares=(SPARE,), capacity=None):
+def drawn(seed, spares=(SPARE,), capacity=None, count=None):
     pairs = list(itertools.combinations((f"n{number:02}" for number in range(40)), 2))
-    return planned(dict.fromkeys(Random(seed).sample(pairs, 70), FAST), spares, HOSTS, capacity)
+    links = dict.fromkeys(Random(seed).sample(pairs, 70), FAST)
+    return planned(links, spares, HOSTS, capacity, count)
 
 
 def notices_without(network, *lost):
@@ -49,7 +53,7 @@ def notices_without(network, *lost):
         )
         for host in network.hosts
     }
-    return Notices(network.revision, reports, network.hosts.keys() - lost, set(), set())
+    return Notices(network.revision, reports, network.hosts.keys() - lost, set(), {})
 
 
 def taken(network, notices):
@@ -81,6 +85,86 @@ def test_a_take_over_empties_the_host_and_needs_no_new_secret_or_port(seed, spar
     assert spares or max(Counter(at.host for at in after.nodes.values()).values()) <= 7
 
 
+def many(count=None, hosts=30):
+    names, addresses = [f"n{n:03}" for n in range(150)], [f"10.0.1.{n}" for n in range(hosts)]
+    pairs = Random(0).sample([*itertools.combinations(names, 2)], 450)
+    return planned(dict.fromkeys(pairs, FAST), (), addresses, count=count)
+
+
+def stranded_links(network, lost):
+    """Those that have kept an end, and yet have a part on a lost host after the take-over."""
+    parts, before = after_losing(network, *lost).parts, network.parts
+    return [
+        name
+        for name, link in network.links.items()
+        if any(before[end].host not in lost for end in ends_of(name))
+        and any(parts[part].host in lost for part in (*ends_of(name), link.station))
+    ]
+
+
+@pytest.mark.parametrize("spares", [(), (SPARE,), (SPARE, "10.0.0.10")])
+def test_any_two_hosts_may_be_lost(spares):
+    network = drawn(0, spares)
+    assert {len({*part.hosts}) for part in network.parts.values()} == {3}
+    assert all({*spares} == {*part.standbys[: len(spares)]} for part in network.parts.values())
+    for lost in itertools.combinations(network.hosts, 2):
+        assert stranded_links(network, lost) == []
+        assert after_losing(network, *lost).parts_by_holder() == network.parts_by_holder()
+
+
+def test_a_third_of_the_hosts_may_be_lost_if_their_names_sort_together():
+    hosts = sorted((network := many()).hosts)
+    for first in range(len(hosts)):
+        assert stranded_links(network, (hosts * 2)[first : first + 10]) == []
+
+
+def test_any_third_may_be_lost_with_as_many_standbys():
+    network = many(count=4, hosts=12)
+    for seed in SEEDS:
+        assert stranded_links(network, Random(seed).sample([*network.hosts], 4)) == []
+
+
+def test_three_hosts_share_no_secret_with_a_standby_that_could_never_take_over():
+    assert {len(part.standbys) for part in many(hosts=3).parts.values()} == {1}
+
+
+def test_only_the_operator_gives_the_parts_further_standbys():
+    before = copy.deepcopy(network := many(count=1))
+    assert b"further" not in Version.of(network).data
+    network.nodes["n000"].set_standbys([])
+    standbys.settle(network)
+    assert {len(part.standbys) for part in network.parts.values()} == {1}
+    TakeoverPlan(network.takeover, standby_count=2).apply_to(network := copy.deepcopy(before))
+    for name, part in network.parts.items():
+        assert part.hosts[:-1] == before.parts[name].hosts
+
+
+@pytest.mark.parametrize("has_heard", [False, True])
+def test_a_part_rests_only_on_a_standby_that_has_heard_of_it(has_heard):
+    after = after_losing(network := drawn(0), LOST)
+    notices = notices_without(after, LOST, SPARE)
+    notices.cooling.update(dict.fromkeys(after.parts_on(SPARE), after.revision.number))
+    notices.reports[SPARE].revision = (after if has_heard else network).revision
+    assert taken(after, notices) == ([] if has_heard else network.parts_on(LOST))
+
+
+@pytest.mark.parametrize("mistake", ["calibration", "application", "station", "node"])
+def test_an_edit_is_checked_wherever_it_can_have_done_harm(mistake):
+    network = copy.deepcopy(checked := drawn(0))
+    name, link = next(iter(network.links.items()))
+    check_network(network, checked)
+    if mistake == "calibration":
+        link.calibration = replace(link.calibration, fidelity=2)
+    elif mistake == "application":
+        network.nodes[ends_of(name)[0]].applications["no name"] = ApplicationEntry()
+    elif mistake == "station":
+        del network.stations[link.station]
+    else:
+        del network.nodes[ends_of(name)[0]]
+    with pytest.raises(NetworkError):
+        check_network(network, checked)
+
+
 def keep_lease(notices, hearers):
     notices.leased.add(LOST)
     for host in HOSTS[: 1 + hearers]:
@@ -101,10 +185,14 @@ def test_the_last_report_of_a_host_without_a_lease_is_no_vote():
     assert LOST not in rules.lapsed_hosts(network, notices)
 
 
-def test_no_part_goes_to_a_standby_that_is_lost_too_but_has_its_lease():
-    notices = notices_without(network := drawn(0), LOST, SPARE)
-    notices.leased.update(network.hosts)
-    assert taken(network, notices) == []
+@pytest.mark.parametrize("count", [1, 2])
+@pytest.mark.parametrize("has_lease", [False, True])
+def test_no_part_goes_to_a_standby_that_is_lost_too(has_lease, count):
+    network = drawn(0, count=count)
+    notices = notices_without(network, LOST, *[SPARE] * has_lease)
+    notices.leased.update(network.hosts) if has_lease else notices.leased.remove(SPARE)
+    assert (parts := taken(network, notices)) == network.parts_on(LOST) * (count - 1)
+    assert rules.after_take_over(network, notices, parts).parts_on(SPARE) == []
 
 
 OBSTACLES = {
@@ -112,7 +200,6 @@ OBSTACLES = {
     "it was stopped cleanly": lambda notices: notices.resting.add(LOST),
     "it has never reported": lambda notices: notices.reports.pop(LOST),
     "it answers probes": lambda notices: notices.reports[SPARE].silent.clear(),
-    "the standby has no lease": lambda notices: notices.leased.remove(SPARE),
     "the standby is behind": lambda notices: setattr(
         notices.reports[SPARE], "revision", Revision()
     ),
@@ -134,7 +221,7 @@ def test_one_obstacle_keeps_every_part_where_it_is(obstacle):
 def test_a_standby_takes_only_what_fits_has_secrets_and_has_not_just_moved():
     notices = notices_without(network := drawn(0, capacity=2), LOST)
     nodes = [part for part in network.parts_on(LOST) if part in network.nodes]
-    notices.cooling.add(nodes[0])
+    notices.cooling[nodes[0]] = network.revision.number
     notices.reports[SPARE].lacks.append(nodes[1])
     assert [part for part in taken(network, notices) if part in nodes] == nodes[2:4] != nodes[2:]
 

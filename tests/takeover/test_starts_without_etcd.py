@@ -102,7 +102,7 @@ def test_a_note_does_not_count_once_another_user_has_run_the_host(tmp_path, monk
 
 
 def test_a_new_standby_takes_both_ends_over_although_the_former_one_is_lost(make_site):
-    site = make_site()
+    site = make_site(standbys=1)
     await_link(site.first, "a", "b")
     earlier = finished_order(site, "a", "b")
     site.kill(A, SPARE)

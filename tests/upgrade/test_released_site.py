@@ -74,7 +74,8 @@ def test_its_orders_usage_moves_and_drains_are_all_there(name, from_backup, tmp_
         for host in hosts:
             host.wait_ready()
         eventually(lambda: fixture.standing_of(first) == expected["standing"])
-        assert command(first, "recorder", "add") == 0
+        if not load_network(first).recorders:
+            assert command(first, "recorder", "add") == 0
         eventually(lambda: command(first, "usage") in (0, 3))
         for node, rows in expected["usage"].items():
             found = zip(rows, fixture.usage_at(first, node), strict=True)

@@ -12,6 +12,7 @@ from tests.virtual.test_leaving import remove
 def with_removed_link():
     cluster = Cluster([link()], stores=1)
     cluster.recorders[0].kill()
+    cluster.recorders[0].replace_store()
     finish_orders(cluster, "a", "b")
     remove(cluster)
     return cluster

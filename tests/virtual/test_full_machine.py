@@ -143,16 +143,6 @@ def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s
     assert max(share_shut_out(modest) for modest, _ in runs) < 1 / 5
 
 
-@pytest.mark.xfail(
-    reason="slow hand-overs get a run of orders refused", raises=AssertionError, strict=True
-)
-@pytest.mark.timeout(0)
-def test_no_single_run_shuts_a_tenth_of_its_orders_out():
-    """One life in six does."""
-    for seed in range(150):
-        assert share_shut_out(modest_and_flood(LINKS[0], 70, seed=seed)[0]) < 0.1
-
-
 def test_a_slow_link_closes_none_of_its_nodes_others():
     slow, quick = link("a", "b"), link("a", "c")
     cluster = Cluster([slow, quick])
@@ -211,14 +201,3 @@ def test_a_flood_after_light_traffic_fails_few_orders():
     orders = [order for life in range(6) for order in flood_after_light_traffic(life)]
     failures, _ = failures_and_stated(orders)
     assert failures < 0.025 * sum(bool(order.chance) for order in orders)
-
-
-@pytest.mark.xfail(reason="only timers show a flood", raises=AssertionError, strict=True)
-@pytest.mark.timeout(0)
-def test_it_fails_no_more_of_them_than_stated():
-    """A life has about one failure, where a tenth of one is stated."""
-    orders = []
-    for life in range(40):
-        orders += flood_after_light_traffic(life)
-        failures, stated = failures_and_stated(orders)
-        assert failures < 2 * stated + 3

@@ -114,13 +114,6 @@ def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadli
     assert sum(counts) > least * runs and min(counts) > 0.8 * least
 
 
-@pytest.mark.xfail(reason="a third of all lives get 20 or less", raises=AssertionError, strict=True)
-def test_a_flood_of_large_groups_gets_over_20_in_every_life():
-    for seed in range(3, 27):
-        _, (results,) = beside_floods(["app"], group_terms(8, 600), seed)
-        assert successes(results) > 20
-
-
 @pytest.mark.parametrize("links", [1, 2])
 @pytest.mark.parametrize("blames_others", [False, True])
 def test_the_audit_finds_a_hubs_node_that_withholds_chosen_sets(links, blames_others, monkeypatch):

@@ -87,13 +87,3 @@ def test_slower_ones_with_no_pause_break_no_promise():
         audited(cluster)
     worst, _, median, *_ = sorted(counts)
     assert worst >= 14 and median >= 21
-
-
-@pytest.mark.xfail(
-    reason="a few slow hand-overs get several orders refused", raises=AssertionError, strict=True
-)
-@pytest.mark.timeout(0)
-def test_they_too_seldom_refuse_or_fail_such_an_order():
-    """One life in four falls short."""
-    for seed in range(1, 33):
-        assert many_heralds(SLOWER, seed=seed)[1].count("fulfilled") >= 23

@@ -137,7 +137,7 @@ def test_the_usage_of_a_node_that_has_left_is_named_until_the_store_has_it(netwo
     assert left() == []
 
 
-@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="its former neighbour is gone", raises=AssertionError, strict=True)
 def test_a_node_returns_if_its_former_disk_has_the_removed_link_too(network):
     cluster = Cluster([link()])
     finish_orders(cluster, "a", "b")

@@ -1,4 +1,6 @@
-"""The audit blames the service for what a fault has done. It is a known issue."""
+"""The audit blames the service for what a fault has done. Each is, or was, a known issue."""
+
+import pytest
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
@@ -19,9 +21,11 @@ def test_a_half_may_be_dropped_once_its_peers_restart_is_heard_of(lets_a_few_thr
         audited(cluster)
 
 
-@fails_if("is_removed", "the audit does not count a link's removal as the end of its orders")
-def test_an_heir_may_hear_unconfirmed_at_once_of_an_order_that_a_removal_stopped(is_removed):
-    for seed in range(24):
+@pytest.mark.parametrize(("is_removed", "wait_s"), [(False, 0), (True, 0), (True, 25)])
+def test_an_heir_may_hear_unconfirmed_at_once_of_an_order_that_a_removal_stopped(
+    is_removed, wait_s
+):
+    for seed in range(40):
         cluster = Cluster([link()], seed=seed)
         cluster.app("b").order("a", key(1, 20_000))
         cluster.run_until(lambda cluster=cluster: recorded(cluster, records.Measured, "b"))
@@ -30,5 +34,6 @@ def test_an_heir_may_hear_unconfirmed_at_once_of_an_order_that_a_removal_stopped
         if is_removed:
             cluster.inject("unlink", "b>a", for_s=0.03)
         cluster.inject("kill_app", "b", for_s=0.004)
+        cluster.run(wait_s)
         cluster.finish()
         assert cluster.audit().violations == []

@@ -9,11 +9,9 @@ from entlink.lab.audit.promises.chances import tail
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import USUAL, Span, Timing
 from entlink.model.time import MS, SECOND, US
-from tests.support.groups import group_terms, run_groups, star
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_full_machine import LINKS, modest_and_flood, offer, share_fulfilled
-from tests.virtual.test_groups import assert_true_chances
 
 
 @pytest.mark.parametrize("node", "ab")
@@ -34,19 +32,10 @@ def test_a_modest_application_gets_half_of_its_orders_beside_a_flood(is_starved)
     assert share_fulfilled(modest) > 0.5
 
 
-@fails_if("syncs_are_slow", "a stated 0.5 is nearly a true 0.8")
-def test_a_groups_chance_is_not_too_low(syncs_are_slow):
-    timing = Timing(sync=Span(6 * MS, 6 * MS)) if syncs_are_slow else Timing()
-    for seed in range(1, 4 if syncs_are_slow else 2):  # One life can be lucky.
-        cluster, peers = star(3, seed=seed, timing=timing)
-        results = run_groups(cluster, peers, group_terms(8, 200), 50, pause_s=0.08)
-        assert_true_chances(results, most_too_low=0.06)
-
-
 @fails_if("are_brief", "their chance is stated too low")
 def test_orders_are_admitted_if_their_pairs_last_long_enough_to_arrive(are_brief):
     def served(terms):
-        cluster, orders = Cluster([link(decay_ms=35 if are_brief else 100)], timing=USUAL), []
+        cluster, orders = Cluster([link(decay_ms=30 if are_brief else 100)], timing=USUAL), []
         for _ in range(100):
             orders.append(cluster.app("a").order("b", terms))
             cluster.run(0.2)

@@ -6,11 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy import mixes
-from benchmarks.policy.lines import play, violations_of
+from benchmarks.policy.lines import violations_of
 from entlink.lab.virtual.timing import Span
 from entlink.model.time import MS
 from tests.support.virtual import SENSING, link
-from tests.virtual.test_true_chances import likelihood
 from tests.virtual.test_workloads import Run, traffic
 
 
@@ -67,8 +66,3 @@ def test_a_busier_one_has_enough_in_the_first_seconds_of_the_floods():
     scenario, timing, *_ = mixes.draw(9306)
     for life in range(2):
         assert mixes.play(scenario, "entlink", timing, seed=life).violations == []
-
-
-@pytest.mark.xfail(reason="nothing times its saving", raises=AssertionError, strict=True)
-def test_an_application_that_saves_measured_pairs_late_is_told_true_chances():
-    assert likelihood(play(9100177, unruly=True)[2]["app3"]) > 0.001

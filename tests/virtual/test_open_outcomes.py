@@ -46,11 +46,13 @@ def test_an_id_is_in_use_although_its_link_has_yet_to_catch_up(cluster):
     assert other.answer_to(line)["type"] == "refused"
 
 
-def test_a_holder_that_is_cut_off_on_another_machine_is_not_taken_for_lost(cluster):
-    order = acknowledged(cluster, "a", "b", Terms("keep", 1, 0.9, 1000))
-    cut_off(cluster, "a", for_s=100)
-    cluster.run(70)
-    assert look_up(cluster, "b", order).state != "unconfirmed"
+def test_a_holder_that_is_cut_off_on_another_machine_is_not_taken_for_lost():
+    for life in range(12):  # In half of the lives, the nodes know that the order has failed.
+        cluster = Cluster([link()], seed=life)
+        order = acknowledged(cluster, "a", "b", Terms("keep", 1, 0.9, 1000))
+        cut_off(cluster, "a", for_s=100)
+        cluster.run(70)
+        assert look_up(cluster, "b", order).state != "unconfirmed"
 
 
 def test_a_holder_that_is_cut_off_until_its_deadline_gives_the_reason_that_others_heard(cluster):

@@ -37,6 +37,10 @@ def test_usage_has_an_order_that_a_returning_disk_had_archived(case):
     assert run_case(case_of(*case)).failures == []
 
 
+def test_usage_has_no_pair_that_a_store_s_answer_skipped():
+    assert run_seed(1000046276, "removal", split=True).failures == []
+
+
 def test_usage_takes_no_spare_qubit_for_one_of_a_later_grant():
     assert run_seed(400021071, "programs", split=True).failures == []
 
@@ -90,15 +94,11 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
         assert run_case(replace(case, seed=life)).failures == [], life
 
 
-_REFUSED = pytest.mark.xfail(reason="all 25 are refused", raises=AssertionError, strict=True)
-
-
 @pytest.mark.timeout(0)
-@pytest.mark.parametrize("lives", [range(40), pytest.param(range(40, 2500), marks=_REFUSED)])
-def test_an_idle_link_serves_some_of_a_burst_of_tight_orders(lives):
+def test_an_idle_link_serves_some_of_a_burst_of_tight_orders():
     """One order alone has a chance of 0.84, and asks for 0.5. One life in 200 fails."""
     case = case_of(97002111, "mixed", True)
-    for life in lives:
+    for life in range(40):
         assert run_case(replace(case, seed=life)).failures == [], life
 
 

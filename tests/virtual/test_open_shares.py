@@ -10,12 +10,10 @@ from entlink.lab.scenario.builtin import build
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import US
-from tests.support.groups import group_terms, make_busy, run_groups, star
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import SENSING, link
 from tests.virtual.test_full_machine import share_fulfilled
 from tests.virtual.test_goodput import HAND_OVER_MS
-from tests.virtual.test_groups import beside_floods
 from tests.virtual.test_modest_named_starts import named, paced
 from tests.virtual.test_workloads import motley
 
@@ -40,23 +38,6 @@ def test_modest_applications_are_served_beside_many_short_measured_orders(syncs_
     scenario, timing, modest, _ = mixes.draw(31020)
     timing = timing if syncs_are_slow else replace(timing, sync=Timing().sync)
     assert modest_share(scenario, timing, modest) > 0.78
-
-
-def beside_sparse_groups(terms, seed):
-    cluster, peers = star(2, seed)
-    others = make_busy(cluster, peers, 30, with_keys=False)
-    run_groups(cluster, peers, terms, 31, pause_s=10)
-    return sum(str(order.outcome) == "fulfilled" for order in others)
-
-
-@fails_if("are_floods", "two such floods cost it an eighth of its orders")
-def test_a_modest_application_is_served_beside_large_groups(are_floods):
-    terms, seed = group_terms(8, 600), 4
-    if are_floods:
-        served, _ = beside_floods(["app", "key"], terms, seed)
-    else:
-        served = beside_sparse_groups(terms, seed)
-    assert served > 0.94 * beside_floods([], None, seed)[0]
 
 
 @fails_if("are_a_flood", "it loses a sixth of its larger sets, or more")

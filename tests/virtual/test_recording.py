@@ -169,6 +169,20 @@ def test_a_restored_store_fills_itself_from_the_nodes(is_lost):
     assert total(cluster).qubits_untimed == 0
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_each_of_a_stream_of_questions_gets_its_proof(workers):
+    cluster = recorded_cluster(STAR, timing=replace(Timing(), workers=workers))
+    recorder, refs = cluster.recorders[0], []
+    for peer in "bcd":
+        acknowledged(cluster, "a", peer, key(10_000))
+    cluster.inject("disk_slow", "a", for_s=30, value=30)
+    for _ in range(40):
+        recorder.post(lambda: refs.append(recorder.hurry()))
+        cluster.run(0.001)
+    cluster.run(0.5)
+    assert len(recorder.core.proof(refs[-1])) == 3
+
+
 def test_a_store_that_is_up_to_date_is_sent_nothing_again(monkeypatch):
     cluster = recorded_cluster()
     fulfil(cluster, 3)
@@ -178,7 +192,8 @@ def test_a_store_that_is_up_to_date_is_sent_nothing_again(monkeypatch):
     cluster.recorders[0].restart()
     restart(cluster, **{node: checkpointed(cluster, node) for node in "ab"})
     agreed(cluster, "presumed")
-    assert sent and not any(batch.finished for batch in sent)
+    batches = [each for each in sent if isinstance(each, recording.Batch)]
+    assert batches and not any(batch.finished for batch in batches)
 
 
 @either_end

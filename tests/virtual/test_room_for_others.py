@@ -12,10 +12,11 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import as_measured
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
+from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_modest import MARGINAL
-from tests.virtual.test_workloads import LARGE, Request, Run, traffic
+from tests.virtual.test_workloads import LARGE, MOST_BEHIND_S, Request, Run, traffic
 
 HELD = replace(SENSING, hold_ms=50)
 SLOW = as_measured(4.6, 6.9, 13.8)
@@ -247,3 +248,39 @@ def test_that_place_is_not_kept_for_a_sender_that_has_gone():
     cluster.run(6)
     assert refused.declined.reason == "over_receiver_limit" and second.is_over
     assert run_to_end(cluster, sender.order("b", key(1, 3000))) == ["fulfilled"]
+
+
+def assert_a_key_order_gets_a_third_beside(flood, per_s):
+    run = Run([Request(5, "key", key(2000, 30_000)), *traffic(35, flood=(flood, per_s))], 36)
+    assert run.fulfilled("key")
+    assert run.longest_silence_s("key") < 5
+    assert run.most_behind_s("key") < MOST_BEHIND_S
+    assert run.surprise() < 3
+
+
+@pytest.mark.parametrize("deadline_ms", [4900, 5500])
+def test_a_key_order_can_book_its_share_beside_a_flood_of_patient_sets(deadline_ms):
+    assert_a_key_order_gets_a_third_beside(replace(SENSING, deadline_ms=deadline_ms), 58)
+
+
+@fails_if("is_queue_long", "a booking's pace cannot wait for over 5 s")
+def test_a_key_order_can_book_its_share_beside_a_flood_of_large_orders(is_queue_long):
+    flood = Terms("keep", 100, 0.9, 10_000 if is_queue_long else 5500, hold_ms=5)
+    assert_a_key_order_gets_a_third_beside(flood, 6)
+
+
+@fails_if("is_burst", "long orders leave only the reserve to orders that must pass them")
+def test_a_burst_of_long_orders_leaves_room_for_steady_short_ones(is_burst):
+    short = {f"short{n}": (Terms("keep", 4, 0.8, 300), 7) for n in range(3)}  # 42% of the link
+    long = Terms("keep", 60, 0.8, 3000)
+    burst = [Request(8 + n / 10, f"long{n % 2}", long) for n in range(8 if is_burst else 2)]
+    assert Run(burst + traffic(11, **short), 14).share_fulfilled("short", after_s=8) > 0.9
+
+
+def test_a_set_that_goes_before_the_turns_costs_patient_orders_only_its_own_time():
+    terms = Terms.standing(2, 0.7, 100, 200, confidence=0.9)
+    requests = [Request(2, "standing0", terms), Request(2.03, "standing1", terms)]
+    requests += traffic(22, modest=(SENSING, 1.5), patient=(key(60, 2000), 1))
+    runs = [Run(requests, 25, MARGINAL, timing=USUAL, seed=seed) for seed in range(8)]
+    assert fmean(run.share_fulfilled("modest") for run in runs) > 0.9
+    assert all(run.surprise() < 3 for run in runs)

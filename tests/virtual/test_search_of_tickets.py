@@ -140,3 +140,18 @@ def test_a_ticket_in_doubt_has_a_gap_and_no_row(billed, has_row, gap_s, kinds):
     known = replace(found.links["a:b"], gaps=[tuple(at_s + each for each in gap_s)])
     forged = found._replace(links={"a:b": known}, orders=found.orders * has_row)
     assert kinds_of([*history, doubt], forged) == kinds
+
+
+@pytest.mark.parametrize("lacks", [None, "old disks", "an earlier loss", "presumed", "gaps"])
+def test_a_ticket_that_old_disks_took_before_its_doubt_is_presumed_and_has_a_later_gap(
+    billed, lacks
+):
+    history, found, at_s = billed
+    answers = [("unknown", None)] * (lacks != "an earlier loss") + [("unconfirmed", "in_doubt")]
+    told = [records.LookedUp(0, "a", "app", found.orders[0].order, 0, *each) for each in answers]
+    times = {"presumed": [(at_s, at_s + 2)], "gaps": [(at_s + 2, at_s + 3)]}
+    known = replace(found.links["a:b"], **{k: v * (k != lacks) for k, v in times.items()})
+    forged = found._replace(links={"a:b": known}, orders=[])
+    lost_disks = ["a:b"] * (lacks != "old disks")
+    wrong = wrong_bills([*history, *told], forged, lost_disks, has_true_times=True)
+    assert [kind for kind, _ in wrong] == ["unnamed_gap"] * bool(lacks)

@@ -4,7 +4,9 @@ import pytest
 
 from entlink.lab.audit.report import Kind
 from entlink.lab.virtual.search.sweep import sweep
+from entlink.link.lead import windows as lead_windows
 from entlink.link.lead.windows import LeadWindows
+from entlink.model.allowance import Meter
 from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import over_limit
 from entlink.node.service.windows import WindowService
@@ -79,6 +81,7 @@ def test_the_audit_finds_a_limit_that_is_not_enforced(monkeypatch, terms, is_enf
     ("app", "limits", "refusal"),
     [
         ("key", {"max_share": 0.1}, over_limit("max_share")),
+        ("app", {"max_share": 0.1}, over_limit("max_share")),
         ("key", {"max_duration_ms": 100}, over_limit("max_duration")),
         ("app", {"max_duration_ms": 30_000}, over_limit("max_duration")),
         ("app", {"max_duration_ms": 30_000}, over_limit("max_share")),
@@ -95,3 +98,36 @@ def test_the_audit_finds_refusals_for_a_limit_or_window_that_does_not_apply(
     poisson(cluster, "b", app, ONE_PAIR, 2, 10, apart_s=0.2)
     cluster.run(11)
     assert kinds(cluster) == {Kind.SHARE_DENIED}
+
+
+@pytest.mark.parametrize("is_repaid", [True, False])
+def test_the_audit_finds_a_debt_that_is_never_repaid(monkeypatch, is_repaid):
+    if not is_repaid:
+        monkeypatch.setattr(Meter, "backlog_ns", lambda meter, part, _: meter.owed_ns / part)
+    cluster = network()
+    limit(cluster, "b", max_share=0.1)
+    cluster.run(1.1)
+    flood = poisson(cluster, "b", "app", SENSING, 10, 2)
+    cluster.run(2)
+    poisson(cluster, "b", "app", ONE_PAIR, 2, 20, apart_s=0.2)
+    cluster.run(21)
+    assert any(order.declined and order.declined.limit == "max_share" for order in flood)
+    assert kinds(cluster) == (set() if is_repaid else {Kind.SHARE_DENIED})
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "defect", "from_s"),
+    [
+        (lead_windows, "_patience_ns", lambda *_: 0, 0),
+        (LeadWindows, "_begun_by", lambda self, _: [*self._end.book.windows.values()], HOUR_S),
+    ],
+    ids=["too soon", "before it opens"],
+)
+def test_the_audit_finds_a_window_that_a_dim_spell_ends(monkeypatch, owner, name, defect, from_s):
+    monkeypatch.setattr(owner, name, defect)
+    desk = Desk(cluster := network())
+    (window,) = desk.reserve(from_s=from_s, until_s=from_s + (100 if from_s else HOUR_S)).windows
+    cluster.inject("dim", "a:b", for_s=20, value=0.1)
+    cluster.run(25)
+    assert desk.look_up(window.name)[0].ended
+    assert kinds(cluster) == {Kind.WINDOW_LOST}

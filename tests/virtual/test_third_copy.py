@@ -73,6 +73,31 @@ def test_a_failed_order_stays_failed_when_no_store_answers():
     assert heir_of(cluster, order, "a", "b") != ["fulfilled"]
 
 
+@any_workers
+@pytest.mark.parametrize(("late_s", "state"), [(0.02, "fulfilled"), (5, "unknown")])
+def test_a_look_up_waits_briefly_for_the_twin_of_a_store_that_lacks_the_order(
+    workers, late_s, state
+):
+    cluster = recorded_cluster(stores=2, seed=1, timing=Timing(workers=workers))
+    cluster.run(1)
+    disks, (emptied_store, twin) = copy_disks(cluster), cluster.recorders
+    order = cluster.app("a").order("b", key(10))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(5)
+    emptied_store.kill()
+    emptied_store.replace_store()
+    restart(cluster, disks)
+    emptied_store.revive()
+    cluster.run(3)
+    twin.pause()
+    cluster.at(cluster.now_s + late_s, twin.resume)
+    for node in "ab":
+        cluster.app(node).player.look_up(order.name)
+        cluster.app(node).nudge()
+    cluster.run(0.1)
+    assert [each.state for each in recorded(cluster, records.LookedUp)] == [state] * 2
+
+
 def test_every_one_of_many_revived_orders_stays_failed():
     cluster = recorded_cluster(seed=1)
     orders = [acknowledged(cluster, "a", "b", key(3000, 3_000_000)) for _ in range(20)]
@@ -289,3 +314,18 @@ def test_a_holder_is_heard_though_its_node_returns_after_its_order_has_expired(
     assert order.outcome.state == outcome
     assert [row.outcome for row in bill(cluster).orders] == [outcome]
     audited(cluster)
+
+
+@ENDS
+@any_workers
+def test_pairs_that_a_store_s_answer_skips_are_never_claimed_as_had(requester, receiver, workers):
+    cluster = recorded_cluster(seed=1, timing=Timing(workers=workers))
+    order = acknowledged(cluster, requester, receiver, Terms.standing(1, 0.8, 50, 100))
+    cluster.run(1)
+    copy = cluster.app(receiver).session._orders.known[order.name]
+    cluster.inject("wipe", receiver, for_s=0.4)
+    cluster.inject("pause_app", receiver, for_s=1.7)
+    cluster.run(0.2)
+    remove(cluster, with_peer=True)
+    cursor, had = copy.cursor, len(delivered(cluster, receiver, order))
+    assert cursor.through - sum(run.count for run in cursor.lost) == had < cursor.through

@@ -182,6 +182,26 @@ def test_two_empty_disks_leave_a_gap_although_their_first_catch_up_breaks_off(mo
     agreed(cluster, "incomplete")
 
 
+@fails_if("twin_is_down", "an empty store takes the start of two new disks for the link's start")
+def test_an_emptied_store_calls_no_hour_complete_whose_orders_only_its_twin_has(twin_is_down):
+    cluster = recorded_cluster(stores=2)
+    emptied, twin = cluster.recorders
+    fulfil(cluster, 3)
+    agreed(cluster, store=1)
+    for node in "ab":
+        cluster.inject("wipe", node, for_s=0.1)
+    cluster.run(3)
+    fulfil(cluster)
+    emptied.kill()
+    emptied.replace_store()
+    emptied.revive()
+    cluster.run(1)
+    if not twin_is_down:
+        emptied.take_from(twin)
+    (row,) = bill(cluster).rows
+    assert row.state != "complete" or row.fulfilled == 4
+
+
 def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
     cluster = recorded_cluster()
     cluster.inject("pause", "b", for_s=2)

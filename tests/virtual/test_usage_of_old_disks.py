@@ -93,6 +93,7 @@ def test_waiting_out_the_retention_time_does_not_verify_an_old_disk(node, peer):
     cluster = recorded_cluster(retention_s=5)
     use_for_days(cluster, 1)
     old_disk = checkpointed(cluster, node)
+    assert state(cluster) == "complete"
     cluster.recorders[0].kill()
     use_for_days(cluster, 1)
     cluster.inject("kill", peer, for_s=30)

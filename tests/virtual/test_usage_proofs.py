@@ -3,12 +3,14 @@
 import pytest
 
 from entlink.lab.virtual.bills import bill
+from entlink.wire.queries import GetLevels
 from tests.support.bills import (
     agreed,
     fulfil,
     recorded_cluster,
     total,
 )
+from tests.support.tickets import PEER, place, with_a_book
 from tests.support.virtual import key
 from tests.virtual.test_archive_copy import filed
 
@@ -61,3 +63,15 @@ def test_an_order_whose_acknowledgement_came_too_late_is_not_billed_as_failed(no
     filed(cluster)
     assert order.is_over and order.chance is None
     assert (total(cluster).failed, total(cluster).failed_or_refused) == (0, 1)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("action", ["kill", "wipe", "pause"])
+def test_a_ticket_that_meets_a_silent_peer_counts_once_in_the_service_levels(node, action):
+    cluster = with_a_book(node, stores=1)
+    cluster.inject(action, PEER[node], for_s=2)
+    place(cluster, node)
+    cluster.run(10)
+    bill(cluster)
+    (level,) = cluster.recorders[0].ask(GetLevels()).levels
+    assert (level.asked, level.fulfilled, level.failed + level.refused) == (3, 2, 1)

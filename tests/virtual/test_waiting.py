@@ -138,6 +138,7 @@ def test_a_try_is_valid_and_ends_with_its_call_or_a_little_sooner():
             (
                 key(5, deadline_ms),
                 replace(SENSING, deadline_ms=deadline_ms + 900, start_ms=rng.randint(0, 900)),
+                replace(SENSING, deadline_ms=900 + rng.uniform(1, 20), start_ms=900),
                 Terms.standing(1, 0.9, 100, 7, deadline_ms=deadline_ms + 2000).starting_in(500),
             )
         )

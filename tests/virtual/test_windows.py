@@ -3,18 +3,19 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.link.lead import windows as lead_windows
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import SECOND
 from entlink.model.windows import MAX_WINDOWS, Window
+from entlink.runtime.faults import Fault
 from entlink.wire import client_messages as wire
 from entlink.wire import queries
 from entlink.wire.records import WindowsChanged
-from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
-from tests.support.windows import DAY_S, HOUR_S, Desk, network, other
+from tests.support.windows import APPS, DAY_S, HOUR_S, Desk, network, other
 from tests.virtual.test_limits import limit
 
 TOMORROW = {"from_s": DAY_S, "until_s": DAY_S + HOUR_S}
@@ -172,17 +173,74 @@ def test_windows_and_their_endings_outlive_a_fault(place, victim, action):
     assert listed(cluster, "a") == windows and answer(cluster, node) == "fulfilled"
 
 
-@fails_if("are_both_old", "the nodes do not ask the record store about windows")
-def test_a_cancelled_window_stays_so_after_old_disks(are_both_old):
+@pytest.mark.parametrize("losses", ["rollback rollback", "rollback wipe", "wipe wipe"])
+@pytest.mark.parametrize("slow_s", [0, 1.5, 20])
+def test_the_store_gives_back_what_both_disks_have_lost(place, losses, slow_s):
+    cluster, node = place
+    desk, recorder = Desk(cluster, node), cluster.recorders[0]
+    (gone,) = desk.reserve("gone", **TOMORROW).windows
+    for end, action in zip("ab", losses.split(), strict=True):
+        cluster.faults.schedule(Fault(cluster.now_s + 0.3, action, end, 0.2, 0.3))
+    cluster.run(0.2)
+    windows = desk.reserve().windows + desk.cancel(gone.name)
+    cluster.run(0.25)
+    recorder.slow_commits_ns.append(round(slow_s * SECOND))
+    cluster.run(0.6 if slow_s < 3 else 2 * slow_s + 5)
+    first = cluster.operator(node).ask(wire.GetWindows, peer=other(node))
+    assert first.windows == windows if isinstance(first, wire.Windows) else first.code == "busy"
+    assert listed(cluster, node) == listed(cluster, other(node)) == windows
+    assert answer(cluster, node) == "fulfilled"
+
+
+def test_without_a_store_windows_wait_for_seconds_and_orders_not_at_all():
     cluster = network(stores=1)
     desk = Desk(cluster)
-    (window,) = desk.reserve(**TOMORROW).windows
-    for node in "ab" if are_both_old else "a":
-        cluster.inject("rollback", node, for_s=0.2, value=6)
-    cluster.run(0.5)
-    desk.cancel(window.name)
-    cluster.run(15)
-    assert [each.ended for each in listed(cluster, "a")] == [Reason.CANCELLED]
+    (window,) = desk.reserve().windows
+    cluster.recorders[0].kill()
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.1)
+    cluster.run(0.6)
+    assert answer(cluster, "a") == "fulfilled"
+    assert answer(cluster, "a", "lost").reason is Reason.CATCHING_UP
+    assert "a record store" in desk.reserve("next", 1, 0).message
+    assert desk.look_up(window.name) == [window]
+    assert answer(cluster, "a", "lost").reason is Reason.WINDOW_CLOSED
+
+
+@pytest.mark.parametrize("skew_ms", [0, -60_000])
+def test_a_namesake_can_use_the_name_of_a_window_that_a_store_gave_back(skew_ms):
+    cluster = network(stores=1)
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(1)
+    (window,) = Desk(cluster).reserve().windows
+    cluster.run(3)
+    for node in "ab":
+        cluster.inject("wipe", node, for_s=0.1)
+    cluster.inject("skew", "a", for_s=60, value=skew_ms)
+    cluster.run(3)
+    cluster.reload("a", without=["app"])
+    cluster.reload("a")
+    raw = RawClient(cluster, "a", "app")
+    terms = dict(zip(("pairs_per_s", "qubits", "start_ms", "end_ms"), window.terms, strict=True))
+    assert raw.answer_to(raw.line("reserve", ref=1, id="w", peer="b", **terms)).get("windows")
+    assert [each.ended for each in listed(cluster, "b")] == [None]
+
+
+def test_a_name_that_was_reserved_again_before_the_store_answered_keeps_its_new_window():
+    cluster = network(stores=1)
+    desk = Desk(cluster)
+    cluster.inject("kill", "b", for_s=0.1)  # The first window then has the later epoch.
+    cluster.run(1)
+    desk.cancel(desk.reserve().windows[0].name)
+    cluster.run(3)
+    cluster.recorders[0].kill()
+    for node in "ab":
+        cluster.inject("wipe", node, for_s=0.1)
+    cluster.run(5)
+    windows = desk.reserve(pairs_per_s=40).windows
+    cluster.recorders[0].revive()
+    cluster.run(3)
+    assert listed(cluster, "a") == windows
 
 
 @pytest.mark.parametrize("node", "ab")
@@ -237,6 +295,82 @@ def test_a_new_calibration_ends_the_newest_of_the_windows_that_it_cannot_honour(
     assert {each.name[6:]: each.ended for each in listed(cluster, "b")} == {
         "old": None, "new": Reason.HOPELESS, "wide": Reason.TOO_FEW_QUBITS,
     }  # fmt: skip
+
+
+def endings(cluster):
+    assert listed(cluster, "a") == listed(cluster, "b")
+    return {each.name[6:]: each.ended for each in listed(cluster, "a") if each.ended}
+
+
+@pytest.mark.parametrize(
+    ("action", "part", "ended"),
+    [
+        ("dim", 0.7, {}),
+        ("dim", 0.4, {"new": Reason.HOPELESS}),
+        ("dim", 0.1, {"old": Reason.HOPELESS, "new": Reason.HOPELESS}),
+        ("dark", 0, {"old": Reason.LINK_DARK, "new": Reason.LINK_DARK}),
+    ],
+)
+def test_a_link_that_stays_dim_ends_the_open_windows_that_it_cannot_honour(action, part, ended):
+    cluster = network(timing=Timing(workers=2))
+    desk = Desk(cluster)
+    assert all(desk.reserve(id, 55, 0, 0, 150).windows for id in ("old", "new"))
+    assert desk.reserve("later", **TOMORROW).windows
+    cluster.inject(action, "a:b", for_s=60, value=part)
+    cluster.run(12)
+    assert endings(cluster) == {}
+    cluster.run(60)
+    assert endings(cluster) == ended
+    audited(cluster)
+
+
+@pytest.mark.parametrize("action", ["dim", "dark"])
+def test_short_spells_end_no_window_however_many_they_are(action):
+    cluster = network()
+    assert Desk(cluster).reserve("w", 80, 8, 0, 100).windows
+    for _ in range(5):
+        cluster.inject(action, "a:b", for_s=6, value=0.1)
+        cluster.run(14)
+    assert endings(cluster) == {}
+
+
+def test_a_slow_link_ends_no_window_before_it_can_have_seen_its_recovery():
+    for seed in range(20):
+        cluster = Cluster([link(success_prob=5e-7)], APPS, seed=seed)  # A pair a second.
+        cluster.inject("dim", "a:b", for_s=400, value=0.4)
+        cluster.run(399)
+        assert Desk(cluster).reserve("w", 0.6, 0, 400, 600).windows
+        cluster.run(200)
+        assert endings(cluster) == {}
+
+
+def test_a_slow_link_that_stays_dim_ends_its_windows_all_the_same():
+    cluster = Cluster([link(success_prob=5e-7)], APPS)
+    assert Desk(cluster).reserve("w", 0.6, 0, 0, HOUR_S).windows
+    cluster.inject("dim", "a:b", for_s=HOUR_S, value=0.1)
+    cluster.run(HOUR_S / 3)
+    assert endings(cluster) == {"w": Reason.HOPELESS}
+
+
+def test_a_window_that_opens_on_a_dark_link_waits_from_its_own_start():
+    cluster = network()
+    assert Desk(cluster).reserve("w", 80, 8, 60, 160).windows
+    cluster.inject("dark", "a:b", for_s=100)
+    cluster.run(68)
+    assert endings(cluster) == {}
+    cluster.run(6)
+    assert endings(cluster) == {"w": Reason.LINK_DARK}
+
+
+@pytest.mark.parametrize("victim", [("pause", "a"), ("kill", "b"), ("kill_station", "a:b")])
+def test_a_moment_of_darkness_before_an_outage_ends_no_window(victim):
+    cluster = network()
+    assert Desk(cluster).reserve("w", 80, 8, 0, 100).windows
+    cluster.inject("dark", "a:b", for_s=3)
+    cluster.run(2.5)
+    cluster.inject(*victim, for_s=30)
+    cluster.run(40)
+    assert endings(cluster) == {}
 
 
 @pytest.mark.parametrize("ends", ["a", "b", "ab"])
@@ -306,6 +440,10 @@ def test_a_full_table_with_the_longest_names_is_copied_saved_and_recorded():
     cluster.run(5)
     assert listed(cluster, "b") == windows
     assert len(cluster.recorders[0].ask(queries.ListWindows()).rows) == MAX_WINDOWS
+    for node in "ab":
+        cluster.inject("wipe", node, for_s=0.2)
+    cluster.run(5)
+    assert listed(cluster, "b") == windows
 
 
 @pytest.mark.parametrize("node", "ab")

@@ -1,6 +1,7 @@
 """Promise 3: one outcome, by the deadline, and nothing later says otherwise."""
 
 from collections import Counter, defaultdict
+from itertools import chain
 
 from . import odds
 from .findings import Findings
@@ -20,13 +21,11 @@ REASONS = {
 }
 CANCELLED_WITHIN = SECOND
 TIMER = 3 * MS
+IN_TIME = "3.2 by the deadline"
 LATE_BY_OWN_WORK = 0.02  # the share that may be, as the recorder works in its client's thread
 
 
 def check(history: History, findings: Findings) -> None:
-    placed = (order for order in history.orders if order.answer != "refused")
-    told = [(o, e) for o in placed for e in o.requester["outcome"] if e["client"] is o.client]
-    in_time("first holders", told, history, findings)
     for order in history.orders:
         _one_outcome(order, findings)
         _consistent(order, history, findings)
@@ -68,9 +67,30 @@ def _one_outcome(order: Order, findings: Findings) -> None:
             findings.expect("3.3 a reason is given", entry["reason"] in REASONS, order.id)
 
 
-def in_time(whose: str, told: list[tuple[Order, dict]], history: History, findings: Findings):
+def in_time(successors: list[tuple[Order, dict]], history: History, findings: Findings) -> None:
     """A process that had a CPU, and was late by its own work, is excused only now and then."""
-    check, at_deadline, busy = "3.2 by the deadline", 0, []
+    placed = (order for order in history.orders if order.answer != "refused")
+    first = [(o, e) for o in placed for e in o.requester["outcome"] if e["client"] is o.client]
+    pools = {
+        whose: _late_by_own_work(told, history, findings)
+        for whose, told in (("first holders", first), ("successors", successors))
+    }
+    pools["all"] = (
+        [*chain(*(busy for busy, _ in pools.values()))],
+        sum(n for _, n in pools.values()),
+    )
+    for whose, (busy, total) in pools.items():
+        summary = f"{len(busy)} of {total} outcomes at a deadline were late by the process's work"
+        findings.figures[f"{IN_TIME}, for {whose}"] = summary
+        holds = odds.is_few_enough(len(busy), LATE_BY_OWN_WORK, total)
+        findings.expect(IN_TIME, holds, (whose, summary, busy[:5]))
+
+
+def _late_by_own_work(
+    told: list[tuple[Order, dict]], history: History, findings: Findings
+) -> tuple[list, int]:
+    """Those outcomes, and the number of all that came at a deadline. Other late ones are judged."""
+    at_deadline, busy = 0, []
     for order, entry in told:
         late, timer = entry["t"] - order.deadline, order.deadline - order.margin
         at_deadline += entry["t"] >= timer
@@ -79,11 +99,8 @@ def in_time(whose: str, told: list[tuple[Order, dict]], history: History, findin
         if late > 0 and not excused and entry["client"].stalled_for(timer, entry["t"]) >= late:
             busy.append(evidence)
             excused = True
-        findings.expect(check, late <= 0, evidence, excused)
-    summary = f"{len(busy)} of {at_deadline} outcomes at a deadline were late by the process's work"
-    findings.figures[f"{check}, for {whose}"] = summary
-    holds = odds.is_few_enough(len(busy), LATE_BY_OWN_WORK, at_deadline)
-    findings.expect(check, holds, (summary, busy[:5]))
+        findings.expect(IN_TIME, late <= 0, evidence, excused)
+    return busy, at_deadline
 
 
 def _could_not_run(order: Order, outcome: dict, history: History) -> bool:

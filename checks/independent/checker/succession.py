@@ -4,7 +4,7 @@ from collections import Counter
 
 from .findings import Findings
 from .history import FOREVER, MS, RESTARTS, SECOND, Client, History, Order
-from .outcomes import in_time
+from .outcomes import IN_TIME, in_time
 
 LONGEST_CALL = 14 * SECOND
 TRIP = SECOND // 10
@@ -58,8 +58,8 @@ def _resumed_in_time(history: History, findings: Findings) -> None:
             excused = not history.is_calm(order, due - SECOND, due)
             excused = excused or client.stalled_for(due - SECOND, entry["t"]) >= entry["t"] - due
             evidence = order.id, client.name, "after a late take-over"
-            findings.expect("3.2 by the deadline", entry["t"] <= due, evidence, excused)
-    in_time("successors", bound, history, findings)
+            findings.expect(IN_TIME, entry["t"] <= due, evidence, excused)
+    in_time(bound, history, findings)
 
 
 def _came_too_late(order: Order, client: Client, history: History) -> bool:

@@ -38,11 +38,11 @@ class Process:
         os.sched_setaffinity(self._child.pid, {cpu})
 
     @contextlib.contextmanager
-    def disk_full(self) -> Iterator[None]:
-        """Its writes fail, but for those so near the start of a file that it can still log."""
+    def disk_full(self, can_log: bool = True) -> Iterator[None]:
+        """Its writes fail, but for those so near the start of a file that it `can_log`."""
         pids = self.pids()
         for pid in pids:
-            _limit_files(pid, self._log.stat().st_size + ROOM_TO_LOG)
+            _limit_files(pid, (self._log.stat().st_size + ROOM_TO_LOG) * can_log)
         try:
             yield
         finally:

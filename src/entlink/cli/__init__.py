@@ -37,6 +37,7 @@ COMMANDS = {
         "refusals": "list refusals and failures, by application, link and reason",
         "explain": "tell an order's story: why it was refused, or why it failed",
         "alerts": "print alerting rules for Prometheus",
+        "grafana": "print a dashboard for Grafana",
         "usage": "show each application's orders, pairs and qubit time, by link and hour",
         "orders": "list recorded orders, or feed them to another system",
         "windows": "list recorded windows",

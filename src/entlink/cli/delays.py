@@ -14,6 +14,8 @@ from entlink.model.orders import Cause
 FEWEST_ORDERS = 30
 _SLOW = Cause.DELAY, Cause.DISK, Cause.CPU
 _RARELY = 0.2
+_WIDEST_SPREAD = 4
+"""Beyond this ratio of p90 to p50, the fitted tail has delays of whole seconds."""
 
 
 def add_delays(parser: argparse.ArgumentParser) -> None:
@@ -54,4 +56,11 @@ def timing_of(args: argparse.Namespace) -> Timing:
             file=sys.stderr,
         )
     deciles = statistics.quantiles(handovers, n=10)
+    if (spread := deciles[8] / deciles[4]) > _WIDEST_SPREAD:
+        print(
+            f"In {args.delays} a tenth of the hand-overs took {spread:.0f} times the median. A "
+            "virtual link exaggerates such delays, and may not serve at all. Measure them on a "
+            "machine with time to spare.",
+            file=sys.stderr,
+        )
     return as_measured(deciles[4], deciles[8], statistics.quantiles(answers, n=4)[0])

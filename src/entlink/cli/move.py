@@ -75,7 +75,7 @@ def run(args: argparse.Namespace) -> int:
     hosts = _destinations(network, _chosen_parts(network, args), args.to)
     changes.check_moves(network, hosts)
     if network.takeover:
-        _make_standbys(layout, network, hosts)
+        network = _make_standbys(layout, network, hosts)
         if not args.force:
             _check_destinations(layout, network, hosts)
     readings = _ask_around(layout, network, hosts)
@@ -284,14 +284,16 @@ def _to_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> 
     return {part: host for part, host in hosts.items() if part in have_run and parts[part].standby}
 
 
-def _make_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:
+def _make_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> Network:
     parts, hosts = network.parts, _to_standbys(layout, network, hosts)
     if new := {part: host for part, host in hosts.items() if host != parts[part].standby}:
         announce(layout, changes.set_standbys(layout, new))
+    if strangers := [host for part, host in new.items() if host not in parts[part].standbys]:
         raise CommandError(
-            f"nothing has moved yet, but {min(new.values())} is now the standby of those parts. "
+            f"nothing has moved yet, but {min(strangers)} is now the standby of those parts. "
             "Export, hand out the rewritten credentials, and run this again"
         )
+    return load_network(layout) if new else network
 
 
 def _check_destinations(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:

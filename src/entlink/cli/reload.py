@@ -17,6 +17,7 @@ from entlink.cli.options import add_directory, layout_of
 from entlink.monitor.hosts import running_hosts, views
 from entlink.runtime import linux
 from entlink.runtime.config import changes, publishing, upkeep
+from entlink.runtime.config.addresses import is_loopback
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -146,6 +147,8 @@ def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -
         print(f"The secrets of {parts} changed.")
     if (network := peek_network(layout)).takeover:
         _await_hosts(layout, network, excused)
+    elif len(hosts := {part.host for part in network.parts.values()}) == 1 and is_loopback(*hosts):
+        print("Run `entlink reload` for this to take effect.")
     else:
         print("Export the files to each other machine, and run `entlink reload` there.")
 

@@ -8,15 +8,23 @@ Exits with 0 if that is done, and 1 if the window is refused, has ended, or is n
 """
 
 import argparse
+import csv
+import sys
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
+import msgspec
+
 from entlink.cli import numbers, pairs
 from entlink.cli.errors import CommandError
+from entlink.cli.numbers import plain
 from entlink.cli.printer import Printer
-from entlink.cli.windows import show
+from entlink.client.calls.windows import Window
 from entlink.client.errors import Refused
 from entlink.model.orders import Quote, Reason
+from entlink.monitor.columns import columns
+from entlink.monitor.forms import as_text, moment
 from entlink.monitor.meanings import meaning
 
 
@@ -56,6 +64,24 @@ def run(args: argparse.Namespace) -> int:
             return 1
     show([window], is_json=args.json)
     return int(bool(window.ended))
+
+
+def show(windows: Sequence[Window], *, is_json: bool, is_csv: bool = False) -> None:
+    headings, text = Window.__struct_fields__, as_text if is_csv else str
+    rows = [
+        [text(w.name), text(w.peer), plain(w.pairs_per_s), str(w.qubits), *_when(w), w.ended or ""]
+        for w in windows
+    ]
+    if is_json:
+        sys.stdout.writelines(f"{msgspec.json.encode(window).decode()}\n" for window in windows)
+    elif is_csv:
+        csv.writer(sys.stdout, lineterminator="\n").writerows([headings, *rows])
+    else:
+        print("\n".join(columns([*map(str.upper, headings)], rows)) or "No window matches.")
+
+
+def _when(window: Window) -> tuple[str, str]:
+    return moment(window.start.timestamp()), moment(window.end.timestamp())
 
 
 def _why(quote: Quote) -> str:

@@ -32,11 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--draw",
         choices=DRAWS,
         default="mixed",
-        help="what a seed stands for: any faults (default), restarts with old disks, "
-        "many lost runs, standing orders among any of those, "
-        "second clients and failed reads, removed links, a short retention time, "
-        "a close while a node is down, programs on the processors, "
-        "or faults while an emptied node copies its archive",
+        help="the subject at which the seeds aim; see docs/testing.md (default: any faults)",
     )
     add("--split", action="store_true", help="give every node several workers")
     add("--replay", type=int, metavar="SEED", help="trace one seed")

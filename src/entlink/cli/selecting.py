@@ -71,6 +71,18 @@ def check_names(of: Selection, network: Network, store: BlockingStoreClient) -> 
         network.node(node)
 
 
+def unknown_applications(of: Selection, network: Network) -> list[str]:
+    """A note for each. It is no error, as the store keeps a removed application's orders."""
+    known = {
+        name
+        for node, entry in network.nodes.items()
+        for app in entry.applications
+        for name in (app, f"{node}/{app}")
+    }
+    unknown = sorted({*of.apps, *of.receivers} - known)
+    return [f"The network now has no application {name!r}." for name in unknown]
+
+
 def doubts_about(of: Selection, layout: Layout, store: BlockingStoreClient) -> list[str]:
     """Checks the names, and says if the store may lack some of the selected orders."""
     check_names(of, network := load_network(layout), store)

@@ -25,7 +25,7 @@ from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.setup import TakeoverPlan
 
-OPTIONS = "etcd", "standby", "capacity", "etcd_ca", "etcd_cert", "etcd_key", "etcd_user"
+OPTIONS = "etcd", "standby", "survive", "capacity", "etcd_ca", "etcd_cert", "etcd_key", "etcd_user"
 _ANSWER_WITHIN_S = 30
 
 
@@ -50,6 +50,12 @@ def add_takeover_options(parser: argparse.ArgumentParser) -> None:
         type=words,
         metavar="HOST,...",
         help="spare hosts that take those parts (default: the other hosts share them)",
+    )
+    group.add_argument(
+        "--survive",
+        type=numbers.count,
+        metavar="HOSTS",
+        help="give each part this many standbys, so that any so many hosts may be lost (default 2)",
     )
     group.add_argument(
         "--capacity",
@@ -78,7 +84,9 @@ def plan_of(args: argparse.Namespace, present: Takeover | None = None) -> Takeov
     settings = present or Takeover(())
     settings = replace(settings, etcd=tuple(args.etcd or settings.etcd))
     tls_files = args.etcd_ca, args.etcd_cert, args.etcd_key
-    return TakeoverPlan(settings, args.standby, args.capacity, tls_files, args.etcd_user)
+    return TakeoverPlan(
+        settings, args.standby, args.capacity, tls_files, args.etcd_user, args.survive
+    )
 
 
 def network_with_takeover(layout: Layout) -> Network:
@@ -102,7 +110,7 @@ def _set_up(args: argparse.Namespace) -> None:
     announce(layout, changes.use_takeover(layout, plan))
     if not present:
         print("Export to every host, and restart each.")
-    if not present or args.standby is not None:
+    if not present or args.standby is not None or args.survive:
         print("Hand out the rewritten credentials, which name the standbys.")
 
 

@@ -6,7 +6,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from entlink.client.errors import InvalidRequest, ProtocolError
-from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.names import CLIENT_PATTERN, MAX_ORDER_ID, NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import Terms
 from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
@@ -16,6 +16,12 @@ R = TypeVar("R", bound=wire.Request)
 MAX_EVENT_BYTES = 64 * 1024 * 1024
 _MAX_CHECKED_TERMS = 256
 _MAX_LINE_BYTES = wire.MAX_REQUEST_BYTES - 32  # `now` may be longer when it is repeated
+_ID_FORM = f"an ID of 1 to {MAX_ORDER_ID} letters, digits or any of `_.:-`"
+_FORMS = {
+    NAME_PATTERN: "a name of 1 to 64 letters, digits, `_` or `-`",
+    ORDER_ID_PATTERN: _ID_FORM,
+    CLIENT_PATTERN: _ID_FORM,
+}
 
 
 def _plain_number(value: Any) -> Any:
@@ -31,6 +37,13 @@ _checked_terms: dict[bytes, Terms] = {}
 _decode_events = msgspec.json.Decoder(wire.Event).decode_lines
 
 
+def _in_words(error: Exception) -> str:
+    text = str(error).replace("$.", "")
+    for pattern, words in _FORMS.items():
+        text = text.replace(f"`str` matching regex {pattern!r}", words)
+    return text
+
+
 def check(request: R) -> R:
     """Apply the node's own rules to what a caller gave: the node would drop the connection.
 
@@ -40,7 +53,7 @@ def check(request: R) -> R:
         line = encode(request)
         as_read = cast(R, decode_request(line))
     except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
-        raise InvalidRequest(str(error).replace("$.", "")) from None
+        raise InvalidRequest(_in_words(error)) from None
     if len(line) > _MAX_LINE_BYTES:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
     if isinstance(request, (wire.Order, wire.GetQuote)):

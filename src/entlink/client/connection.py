@@ -75,7 +75,7 @@ class Connection:
             await self._lookout.look_round((give_up_s - self._loop.time()) / 2)
         if not await self._until(self._is_answered, give_up_s - self._loop.time()):
             why = session.complaint or self._trouble
-            places = " or ".join(f"{host}:{who.port}" for host in (who.host, who.standby) if host)
+            places = " or ".join(f"{host}:{who.port}" for host in who.hosts)
             raise NodeUnreachable(f"cannot reach node {who.node} at {places}: {why}")
         session.ensure_open()
 

@@ -24,6 +24,12 @@ class Credential(Struct, frozen=True):
     version: Literal[1] = 1
     standby: str | None = None
     """The node may be on this host instead, at the same port."""
+    further_standbys: tuple[str, ...] = ()
+    """With a `standby`, it may also be on one of these."""
+
+    @property
+    def hosts(self) -> list[str]:
+        return [self.host, self.standby, *self.further_standbys] if self.standby else [self.host]
 
     def __repr__(self) -> str:
         return f"<Credential of {self.node}/{self.app} at {self.host}:{self.port}>"

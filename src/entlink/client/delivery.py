@@ -12,7 +12,7 @@ from entlink.client.stages import FORFEITED, IN_THE_WAY, KEPT, RESUMING, Unsaved
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs
+from entlink.model.runs import Runs, uncovered, union
 from entlink.model.tickets import parse_ticket
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
@@ -172,15 +172,27 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         stream, start = self.stream, self.stream.reported
         stream.skip_to(position, news.lost, news.settled, news.last_seen)
         if stream.reported > start and self._reports_gap and not self.is_over:
-            self._unread.append(stream.gap(self.name, start, now))
+            self._queue_gap(start, news, now)
             self._out.events.append(events.PairsReady(now, self))
+
+    def _queue_gap(self, start: int, news: wire.Incoming | wire.Status, now: int) -> Block:
+        """A record store's word on a failed order also skips pairs that no client has had.
+
+        They count as lost, or a disk that returns would take them as acknowledged, and bill them.
+        """
+        stream = self.stream
+        self._unread.append(gap := stream.gap(self.name, start, now))
+        if type(news) is wire.Status and news.state == "failed":
+            parts = uncovered(Lost(start, stream.reported - start, "", ""), stream.lost)
+            stream.lost = union(stream.lost, [Lost(p.start, len(p), "", "") for p in parts])
+        return gap
 
     def _report_late_gap(self, status: wire.Status, now: int) -> None:
         """The order is over, and has had pairs that the node can no longer send."""
         stream, start = self.stream, self.stream.reported
         if (position := status.acknowledged[not self.is_requester]) > stream.seen:
             self._skip_to(position, status, now)
-            self._unread.append(gap := stream.gap(self.name, start, now))
+            gap = self._queue_gap(start, status, now)
             self._out.events.append(events.PairsReported(now, self, gap))
             self._out.events.append(events.PairsReady(now, self))
 

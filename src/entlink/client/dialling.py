@@ -1,12 +1,12 @@
 """Finds a node's addresses, and opens sockets to them."""
 
+import _thread
 import asyncio
 import functools
 import ipaddress
 import os
 import socket
 import ssl
-import threading
 from contextlib import suppress
 from typing import Any, NamedTuple
 from weakref import WeakSet, WeakValueDictionary
@@ -70,7 +70,8 @@ class BackgroundResolver:
         """The latest that were found, so only the first look-up is waited for."""
         if self._is_name and self._is_idle.is_set() and self._loop.time() >= self._due_s:
             with suppress(RuntimeError):  # no thread can be had
-                threading.Thread(target=self._refresh, name="entlink names", daemon=True).start()
+                # `Thread.start` would hold up the loop, and its outcomes, until the thread had run.
+                _thread.start_new_thread(self._refresh, ())
                 self._is_idle.clear()
         if not self._found:
             await self._is_idle.wait()

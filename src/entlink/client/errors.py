@@ -147,8 +147,8 @@ def error_for(error: Error) -> EntlinkError:
 
 
 def other_release(answer: Error, node: str) -> ProtocolError | None:
-    """The exception for a node that does not know a request's type, or one of its fields."""
-    is_unknown = "unknown field" in answer.message or answer.message.endswith("at `$.type`")
+    """The exception for a node that does not know a request's type, a field or an ID's form."""
+    is_unknown = "unknown field" in answer.message or answer.message.endswith(("$.type`", "$.id`"))
     if answer.code != "malformed" or not is_unknown:
         return None
     return ProtocolError(

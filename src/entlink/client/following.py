@@ -1,7 +1,7 @@
-"""Follows a node that moves between its host and its standby.
+"""Follows a node that moves between its host and its standbys.
 
 A host that is paused or cut off breaks no connection, so silence is no guide. The client instead
-keeps knocking at the node's other host. Only that machine's kernel answers until the node starts
+keeps knocking at the node's other hosts. Only a machine's kernel answers until the node starts
 there, so an idle client never wakes its node. journal/take-over.md compares this with pings.
 """
 
@@ -64,7 +64,7 @@ class _Door:
     """The clients of one event loop take turns at an address, and share what they learn there."""
 
     def __init__(self, street: _Street, host: str, port: int) -> None:
-        self._street = street
+        self.street, self.host = street, host
         self._resolver = dialling.BackgroundResolver(host, port)
         self._turn = asyncio.Lock()
         self.found = NO_INCARNATION
@@ -72,21 +72,21 @@ class _Door:
         self._unreached: asyncio.TimerHandle | None = None
         self._due_s = 0.0
 
-    async def await_successor(
+    async def await_news(
         self, session: Session, who: Credential, latest: Callable[[], Credential]
-    ) -> bool:
+    ) -> None:
         """Wait until a later incarnation answers here than the session has known.
 
-        Returns False instead once the `latest` credential is no longer `who`.
+        It also returns once the `latest` credential is no longer `who`.
         """
         loop = asyncio.get_running_loop()
         while True:
             async with self._turn:
                 if latest() != who:
-                    return False
+                    return
                 if loop.time() >= self._due_s:
                     if self.was_tried.is_set():
-                        await self._street.await_turn()
+                        await self.street.await_turn()
                     else:  # A new client waits for this knock.
                         self._unreached = loop.call_later(REACH_WITHIN_S, self.was_tried.set)
                     self.found = await self._knock(who)
@@ -94,8 +94,7 @@ class _Door:
                     self._due_s = loop.time() + KNOCK_EVERY_S / haste
                     self.was_tried.set()
                 if self.found > session.incarnation:
-                    self._street.hurry()
-                    return True
+                    return
                 await asyncio.sleep(self._due_s - loop.time())
 
     async def _knock(self, credential: Credential) -> int:
@@ -119,7 +118,7 @@ class _Door:
             if self._unreached:
                 self._unreached.cancel()
             if tls := dialling.tls_context(who.ca):
-                await line.secure(tls, self._resolver.host)
+                await line.secure(tls, self.host)
             client = secrets.token_hex(8)
             hello = wire.Hello(wire.VERSION, who.app, who.token, client, False, now=now_ns())
             line.write(msgspec.json.encode(hello) + b"\n")
@@ -128,7 +127,8 @@ class _Door:
         return welcome.incarnation if welcome.node == who.node else NO_INCARNATION
 
 
-_streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str], _Street]()
+_streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, int], _Street]()
+"""By the nodes' host and the rank of the other, so that a further standby slows no knock."""
 
 
 class Lookout:
@@ -138,7 +138,7 @@ class Lookout:
         """`latest` reads the credential again, which may have a new standby or new secrets."""
         self._session, self._latest = session, latest
         self._welcomed_token = ""
-        self._door: _Door | None = None
+        self._doors: list[_Door] = []
         self._turn_to(session.credential.host)
 
     def use(self, credential: Credential) -> None:
@@ -147,23 +147,25 @@ class Lookout:
         if credential.token not in (session.credential.token, self._welcomed_token):
             session.incarnation = NO_INCARNATION  # It may be of a new network.
         session.credential = credential
-        self._turn_to(host if host == credential.standby else credential.host)
+        self._turn_to(host if host in credential.hosts else credential.host)
 
     async def look_round(self, at_most_s: float) -> None:
-        """Wait until the other host has had its say, as a replaced node may be the quicker."""
+        """Wait until the other hosts have had their say, as a replaced node may be the quicker."""
         session = self._session
         with suppress(TimeoutError):
             async with asyncio.timeout(min(at_most_s, LOOK_FOR_S)):
                 while session.credential.standby and not session.closed:
-                    if door := self._door:
-                        await door.was_tried.wait()
-                        if door is self._door and door.found <= session.incarnation:
+                    if doors := self._doors:
+                        for door in doors:
+                            await door.was_tried.wait()
+                        latest = max(door.found for door in doors)
+                        if doors is self._doors and latest <= session.incarnation:
                             return
                     await asyncio.sleep(_HURRIED_GAP_S)
 
     @asynccontextmanager
     async def until_moved(self) -> AsyncIterator[None]:
-        """Break off the block once the node runs on its other host, and turn to that."""
+        """Break off the block once the node runs on another host, and turn to that."""
         if not self._session.credential.standby:
             yield
             return
@@ -176,22 +178,32 @@ class Lookout:
                     watch.cancel()
 
     async def _watch(self, limit: asyncio.Timeout) -> None:
-        session, here, has_moved = self._session, self.resolver.host, False
-        while not has_moved:
-            who = self._latest()
-            host = (who.standby or here) if here == who.host else who.host
-            street = _streets.setdefault((asyncio.get_running_loop(), here), _Street())
-            place = who.node, host, who.port
-            door = self._door = street.doors.setdefault(place, _Door(street, host, who.port))
-            street.sessions.add(session)
+        session, here, loop = self._session, self.resolver.host, asyncio.get_running_loop()
+        while True:
+            who, doors = self._latest(), list[_Door]()
+            for rank, host in enumerate([at for at in who.hosts if at != here] or [here]):
+                street = _streets.setdefault((loop, here, rank), _Street())
+                place = who.node, host, who.port
+                doors.append(street.doors.setdefault(place, _Door(street, host, who.port)))
+                street.sessions.add(session)
+            self._doors = doors
+            waits = [start_chore(loop, at.await_news(session, who, self._latest)) for at in doors]
             try:
-                has_moved = await door.await_successor(session, who, self._latest)
+                done, _ = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
             finally:
-                street.sessions.discard(session)
+                for wait, door in zip(waits, doors, strict=True):
+                    wait.cancel()
+                    door.street.sessions.discard(session)
+            door = max(doors, key=lambda each: each.found)
+            if door.found > session.incarnation and self._latest() == who:
+                break
+        for each in doors:
+            each.street.hurry()
         session.incarnation, self._welcomed_token = door.found, who.token
-        self._turn_to(host)
+        self._turn_to(door.host)
         limit.reschedule(0)
 
     def _turn_to(self, host: str) -> None:
         self.resolver = dialling.BackgroundResolver(host, self._session.credential.port)
-        self._door = None
+        self._doors = []

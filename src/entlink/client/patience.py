@@ -57,7 +57,7 @@ class Waiter:
         """The terms of a try, and the submission from which they count."""
         terms, waited_ms = self.terms, (now - self.called) // MS
         start_ms = terms.start_ms and max(terms.start_ms - waited_ms, 0)
-        least_ms = self._least_ms(start_ms or 0)
+        least_ms = max(self._least_ms(start_ms or 0), (start_ms or 0) + 1)
         spare_ms = max(int(terms.deadline_ms - waited_ms - least_ms), 0)
         coarse = max(spare_ms.bit_length() - _DEADLINE_BITS, 0)
         deadline_ms = min(least_ms + (spare_ms >> coarse << coarse), terms.deadline_ms - waited_ms)

@@ -3,14 +3,14 @@
 An order's work comes long after its admission, so waiting for lateness would admit far too many.
 Each order therefore books its *cost* in advance, and the next one waits until that time is over.
 Each also takes a place in a *calendar*, which says when its flow may order again.
-docs/protocol.md has the whole rule, and journal/one-pace.md has the reasons for the numbers.
+docs/protocol.md has the rule, and journal/one-pace.md has the reasons for the numbers.
 """
 
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
 from entlink.model.delays import coarse
-from entlink.model.machine import CAPACITY_CELLS
+from entlink.model.machine import EXPECTS_BUSY_DISK
 from entlink.model.time import MS, SECOND, US
 
 
@@ -35,10 +35,15 @@ class Aims(NamedTuple):
 
 PROCESS = Aims(1500 * US, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1, 0)
 MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
+BUSY_DISK_LATE_NS = 700 * US
+"""A busy disk leaves the CPUs unevenly loaded, so the same mean lateness has far more long waits.
+
+journal/busy-disk.md has the measurements.
+"""
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
-_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, CAPACITY_CELLS)
+_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, EXPECTS_BUSY_DISK)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
 _GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
@@ -184,7 +189,8 @@ class Capacity:
         weight = span_ns / (span_ns + _WINDOW_NS)
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight
-        error = max(cells[_LATE] / aims.late_ns, 1 / _MOST_ERROR)
+        full_ns = BUSY_DISK_LATE_NS if cells[EXPECTS_BUSY_DISK] else aims.late_ns
+        error = max(cells[_LATE] / full_ns, 1 / _MOST_ERROR)
         # Withheld CPU time makes even an idle process late, but only a full one gets ever later.
         least = aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)
         if cells[_SHARE] > least / 2:

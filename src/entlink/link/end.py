@@ -104,6 +104,7 @@ class End(metaclass=Slotted):
             self.alarms,
             self._catch_up_again,
             lambda now: self.applications.find_readers(None, now),
+            lambda windows, now: self.applications.recall_windows(windows, now),
         )
         self.awaits_stores = self.third_copy.awaited
         self.watch = Watch(self.alarms, self.replica, self.peer, self.hardware.station, host.load)
@@ -209,7 +210,8 @@ class End(metaclass=Slotted):
             self.qubits.lose_all(now)
         if config.calibration != old.calibration:
             self.role.new_calibration(old.calibration)
-        if config.calibration != old.calibration or parties != old.parties:
+        is_reset = parties.parts != old.parties.parts or self._sessions[0] != self.peer.session
+        if config.calibration != old.calibration or is_reset:
             self.follow_sessions(now)
         self.drain.hear(config.drains, now)
 

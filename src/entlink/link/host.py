@@ -16,6 +16,7 @@ from entlink.link.usage.coverage import Audience
 from entlink.link.usage.totals import RunningTotals
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
+from entlink.model.windows import Window
 from entlink.wire.records import BooksClosed, Ticket
 
 
@@ -111,6 +112,9 @@ class Applications(Protocol):
 
     def windows_are_safe(self, now: int) -> None:
         """Both disks have a change of the link's windows."""
+
+    def recall_windows(self, windows: tuple[Window, ...], now: int) -> None:
+        """A record store has these. It may have been the last to answer."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

@@ -1,7 +1,7 @@
 """How busy a node is: how long its work waits, and how many orders it has the time for.
 
 Every herald, message and sync waits as long as the node's timers do, so the timers measure that.
-docs/protocol.md has the whole rule.
+docs/protocol.md has the rule.
 """
 
 from collections import deque
@@ -121,7 +121,8 @@ class Load(metaclass=Slotted):
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
-        if late_ns > STALL_NS or self._meter.cells[ENDED_AT]:
+        # Until a node's first order, its late timers may be the work of starting.
+        if (late_ns > STALL_NS or self._meter.cells[ENDED_AT]) and self._asked_at > -NEVER:
             self._meter.timer_ran(late_ns, now - self._timed_at, now)
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         if self.look(now):

@@ -121,7 +121,7 @@ class Ration:
                 self._last = ticket, since
                 return None
         flow.refused += 1
-        return too_busy(flow.turn_at - now)
+        return too_busy(self.wait_ns(ticket, now))
 
     def wait_ns(self, ticket: Ticket, now: int) -> int:
         """How long it is until the next turn of the order's flow."""

@@ -66,7 +66,8 @@ class StallMeter:
             self._forget()
         elif count > 0 and sum_ns * seen_ns:  # Another node may be clearing the cells.
             mean_ns = max(squares / sum_ns / 2, 1)  # Long stalls matter most.
-            part = sum_ns / mean_ns / (seen_ns / _SAMPLE_NS) * count / (count + _PAUSES)
+            samples = (seen_ns + since_ns) / _SAMPLE_NS
+            part = sum_ns / mean_ns / samples * count / (count + _PAUSES)
             if part > _USUAL or mean_ns < STALL_NS / 2:
                 return self.stalls != old
             part = 1 - (1 - part) ** self._processes

@@ -1,8 +1,8 @@
-"""Checks an end's open measured and standing orders against the record stores, after a catch-up.
+"""Checks an end's windows, and its open measured and standing orders, against the record stores.
 
 A store gets only what both disks had. If it has more than they do now, both are old, and its copy
 is merged as a later backup's would be. Until the stores have answered, no client gets an order that
-was open when both ends restarted, and so no pair is made for it.
+was open when both ends restarted, and so no pair is made for it. Requests about windows wait too.
 """
 
 import logging
@@ -16,11 +16,14 @@ from entlink.link.history.left import from_backups
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.order import LinkOrder
 from entlink.link.usage.coverage import Audience
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
+from entlink.model.windows import Window
 from entlink.wire.recording import Copies, OpenOrder
 from entlink.wire.records import Forgotten, OrderOpened, Record
 
 MAX_WAIT_NS = 5 * SECOND
+WINDOWS_WAIT_NS = 3 * SECOND
+"""A recorder dials a node that was long away within 2 s, and a client asks again for 5 s."""
 _WAITED_PART = 10
 """An order waits for at most this part of its remaining time."""
 
@@ -35,6 +38,7 @@ class ThirdCopy:
         alarms: Alarms,
         catch_up: Callable[[list[LinkOrder], int], None],
         release: Callable[[int], None],
+        recall: Callable[[tuple[Window, ...], int], None],
     ) -> None:
         """`catch_up` begins a new session, and `release` lets clients have what no longer waits."""
         self.awaited: dict[str, int] = {}
@@ -44,7 +48,17 @@ class ThirdCopy:
         self._alarms = alarms
         self._catch_up = catch_up
         self._release = release
-        self._is_answered = False
+        self._recall = recall
+        self._answered_at = -NEVER
+
+    @property
+    def _is_answered(self) -> bool:
+        return self._answered_at >= self._replica.cold_at
+
+    @property
+    def windows_awaited_until(self) -> int:
+        is_awaited = self._audience.is_expected and not self._is_answered
+        return self._replica.cold_at + WINDOWS_WAIT_NS if is_awaited else -NEVER
 
     def begin_session(self, now: int) -> None:
         """Call before any client can have an order."""
@@ -63,10 +77,12 @@ class ThirdCopy:
             OpenOrder(record.hour, record.opened, record.ticket.name, record.submitted)
             for record in (order.record for order in doubted)
         ]
-        self._audience.ask_about_open(self._book.link, asked, self._take)
+        self._audience.ask_about_open(self._book.link, asked, not self._is_answered, self._take)
 
     def _take(self, copies: Copies, is_last: bool, now: int) -> None:
         book, save = self._book, self._replica.save
+        if is_serving := self._replica.state is SERVING:  # Or the next session asks again.
+            self._recall(copies.windows, now)
         changed = [book.open[name] for name in copies.readmitted if name in book.open]
         for order in changed:
             book.readmitted.add(order.record.opened)
@@ -79,8 +95,9 @@ class ThirdCopy:
         if changed:  # Only a catch-up can take in decisions that this epoch has not stamped.
             _log.warning("%s: a record store knows more of %s", book.link, changed[0].name)
             self._catch_up(changed, now)
-        elif is_last:
-            self._is_answered = True
+        elif is_last and is_serving:
+            self._answered_at = now
+            self._recall((), now)
             self.awaited.update(dict.fromkeys(self.awaited, now))
             self._end_waits(None, now)
 

@@ -3,8 +3,10 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, STALL_CELLS = 22, 8
+CAPACITY_CELLS, STALL_CELLS = 23, 8
 SHARED_CELLS = CAPACITY_CELLS + STALL_CELLS
+EXPECTS_BUSY_DISK = CAPACITY_CELLS - 1
+"""The supervisor writes this cell, and the nodes write all others."""
 
 
 class Machine(NamedTuple):

@@ -187,11 +187,11 @@ class Measurements(Struct, frozen=True):
     """What a station has seen of its link. Where that is tunable, they are for the setting 1."""
 
     pairs_per_s: float | None = None
-    """While all emitters attempt."""
+    """The rate while all emitters attempt."""
     fidelity: float | None = None
-    """Of a new pair,"""
+    """The fidelity of a new pair."""
     test_pairs: int = 0
-    """by this many of the latest test pairs."""
+    """How many of the latest test pairs `fidelity` rests on."""
     fidelity_loss: float = 0.0
     """The link is served as if its new pairs were this much worse than calibrated."""
 

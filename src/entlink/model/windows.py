@@ -40,4 +40,6 @@ class Window(Struct, frozen=True, omit_defaults=True):
 
 
 def news_among(windows: Iterable[Window], known: Mapping[str, Window]) -> tuple[Window, ...]:
-    return tuple(w for w in windows if w.name not in known or w.progress > known[w.name].progress)
+    """Of each name, only the copy that is right."""
+    last = {w.name: w for w in sorted(windows, key=lambda w: w.progress)}
+    return tuple(w for n, w in last.items() if n not in known or w.progress > known[n].progress)

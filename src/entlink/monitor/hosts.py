@@ -102,7 +102,7 @@ def views(network: Network, notices: Notices) -> list[HostView]:
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
         needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
-        wards = [name for name in held[host] if parts[name].standby == host]
+        wards = [name for name in held[host] if parts[name].host != host]
         follows = state == "up" and report and not report.trouble  # It may lag for a moment.
         judged = report if follows else current.get(host)
         unfit = rules.unfitness(network, notices, judged, wards) if wards else None

@@ -158,7 +158,7 @@ class NodeProbe:
 
 async def listeners(who: Credential, timeout_s: float) -> list[str]:
     """Those of the node's hosts that accept a connection, once any does."""
-    hosts, loop = [*filter(None, (who.host, who.standby))], asyncio.get_running_loop()
+    hosts, loop = who.hosts, asyncio.get_running_loop()
     give_up_s, troubles, found = loop.time() + timeout_s, dict[str, str](), list[str]()
 
     async def knock(host: str, resolver: dialling.BackgroundResolver) -> None:
@@ -168,7 +168,7 @@ async def listeners(who: Credential, timeout_s: float) -> list[str]:
                     (await dialling.connect(address)).close()
                     found.append(host)
                     with suppress(RuntimeError):  # The time is just up.
-                        limit.reschedule(loop.time() + REACH_WITHIN_S)  # for the other host
+                        limit.reschedule(loop.time() + REACH_WITHIN_S)  # for the other hosts
                     return
             troubles[host] = "nothing listens there"
         except OSError as error:
@@ -219,7 +219,7 @@ def has_moved_away(layout: Layout, network: Network, node: str) -> bool:
     host = network.nodes[node].host
     with suppress(CredentialError):
         known = Credential.load(layout.credential(node, OPERATOR))
-        return host not in (known.host, known.standby) and not layout.is_for(host)
+        return host not in known.hosts and not layout.is_for(host)
     return False
 
 

@@ -22,6 +22,8 @@ NODES_PER_PROCESS = 60
 MAX_PROCESSES = 16
 _AT_ONCE = 20
 _SLOW_S = 0.5
+_SLOW_KNOCK_S = 0.005
+"""Knocks too take turns, or their time would run out before this process had read the answers."""
 
 _Sorted = tuple[dict[str, Report], dict[str, NoAnswer]]
 
@@ -47,15 +49,16 @@ def sweep(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, R
 def _ask(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Reading]:
     async def ask_in_turn(node: str) -> Reading:
         async with aclosing(NodeProbe(layout, node, timeout_s)) as probe:
-            if silence := await probe.locate():
-                return silence
+            async with knocks.turn():
+                if silence := await probe.locate():
+                    return silence
             async with turns.turn():
                 return await probe.inspect_afresh()
 
     async def ask_all() -> list[Reading]:
         return await asyncio.gather(*map(ask_in_turn, nodes))
 
-    turns = Turns(_AT_ONCE, _SLOW_S, grows=True)
+    knocks, turns = Turns(_AT_ONCE, _SLOW_KNOCK_S), Turns(_AT_ONCE, _SLOW_S)
     return dict(zip(nodes, asyncio.run(ask_all()), strict=True))
 
 

@@ -126,10 +126,10 @@ class UsageReport:
             if days := _dates(each.misdated_days):
                 yield f"{link} also has orders that a wrong clock has dated {some(days)}."
         if restarted := {each.link: each.presumed for each in self._links if each.presumed}:
-            when = _when([end for times in restarted.values() for _, end in times])
+            when = _when([at for times in restarted.values() for period in times for at in period])
             yield (
-                f"Both ends restarted {when} on {some([*restarted])}. Rows that say `presumed` "
-                "are complete unless old disks were put back, which the nodes cannot tell."
+                f"Both ends restarted on {some([*restarted])}, so usage {when} is `presumed`. "
+                "It is complete unless old disks were put back, which the nodes cannot tell."
             )
         if young:
             when = _when([*young.values()])

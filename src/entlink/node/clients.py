@@ -94,6 +94,11 @@ class Clients(metaclass=Slotted):
         """It returns why it could not."""
 
     @property
+    def seated(self) -> int:
+        """How many clients are connected. Recorders and strangers do not count."""
+        return sum(map(len, self._by_app.values()))
+
+    @property
     def wake_at(self) -> int:
         if self.strangers:
             return min(self.lags.wake_at, next(iter(self.strangers.values())))
@@ -138,7 +143,7 @@ class Clients(metaclass=Slotted):
     def _has_seat(self, hello: Hello) -> bool:
         """No application takes more connections than it leaves free, unless it leaves many."""
         own = self._by_app.get(hello.app, {})
-        free = self.config.max_clients - sum(map(len, self._by_app.values()))
+        free = self.config.max_clients - self.seated
         return hello.client in own or free > AMPLE_SEATS or len(own) < max(free, ALWAYS_SEATED)
 
     def _welcome(

@@ -16,6 +16,7 @@ from entlink.wire.client_messages import (
     Ack,
     Error,
     Event,
+    Order,
     Ping,
     Pong,
     Request,
@@ -29,6 +30,8 @@ _COST_NS = SECOND // REQUESTS_PER_S
 _ABOUT_THE_CLIENT = frozenset((Pong, Accept, Resume))
 _REMEMBERED_SENDERS = 1024
 MAX_AWAITED_LINKS = 256
+_MOST_BACKLOG = 0.1
+"""Of an order's deadline. It can leave the node's line with 0.3 left, and a backlog can grow."""
 _log = logging.getLogger("entlink.clients")
 
 
@@ -90,6 +93,7 @@ class ClientConnection(metaclass=Slotted):
         self._partial = b""
         self._paid_until = now  # each request costs time, of which it may owe a second
         self._stamp, self._sent_at = 0, now  # its latest request's time, on its clock and on ours
+        self._behind_since = self._behind_at = -NEVER
 
     def send(self, event: Event) -> None:
         if not self.closed:
@@ -155,6 +159,19 @@ class ClientConnection(metaclass=Slotted):
         drift, made_by = self.clock.drift, self.made_by(request, now)
         stretched = now - int((now - made_by) * (1 + drift) / (1 - 2 * drift))
         return max(stretched, min(self.surely_made_after(request), made_by))
+
+    def stays_behind(self, order: Order, now: int) -> bool:
+        """Whether it is read late, and was made while earlier orders were already being read late.
+
+        That is not so after one pause or one burst, whose backlog is gone once it has been read.
+        """
+        made_by = self.made_by(order, now)
+        if now - made_by <= _MOST_BACKLOG * order.terms.deadline_ns:
+            return False
+        if made_by > self._behind_at:
+            self._behind_since = now
+        self._behind_at = now
+        return made_by > self._behind_since
 
     def surely_made_after(self, request: Request) -> int:
         """A request is no older than its connection, or than the pings answered before it."""

@@ -59,7 +59,7 @@ class ServedLink(metaclass=Slotted):
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
         self.windows = WindowService(end, self.lead.windows if self.lead else None, clients)
-        self.windows_are_safe = self.windows.settled
+        self.windows_are_safe, self.recall_windows = self.windows.settled, self.windows.recall
         self.doubts = DoubtedTickets(end, clients)
         self.last_words = OwedReports(end, self.readers, clients)
         self.replaced_heard_at: int | None = None
@@ -172,7 +172,7 @@ class ServedLink(metaclass=Slotted):
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
         end.calendar.keep_house(now)
-        has_news = end.tickets.keep_house(retention_ns, now)
+        has_news = end.tickets.keep_house(retention_ns, now) | self.windows.keep_house(now)
         if end.replica.caught_up:
             if end.book.shelf.doubts:
                 has_news = True

@@ -34,13 +34,15 @@ def judge(
     """The job's flow may book the part `share`. Light flows use the part `in_use` without booking.
 
     A flow that `is_light` may use queued orders' reserve, if all that it books would fit in that.
-    If the queued orders cannot afford the booking, its pace starts only once they are over.
+    If the queued orders cannot afford the booking, its pace starts only once they are over, or
+    as late as it may. A little of their reserve then pays for what it is still owed before them.
     """
     starting = partial(_judge, schedule, job, share, in_use, is_light, now)
     judgement, entries = starting(now), schedule.queue.entries
     if judgement.cause is Cause.QUEUE and entries:
-        starts = max([entry.rank for entry in entries])
-        if now < starts <= now + BOOKING_NS and not (later := starting(starts)).cause:
+        latest = now + min(BOOKING_NS, job.terms.deadline_ns // 3)
+        starts = min(max([entry.rank for entry in entries]), latest)
+        if now < starts and not (later := starting(starts)).cause:
             return later
     return judgement
 
@@ -71,7 +73,8 @@ def _judge(
     if not schedule.calendar.has_time(job, line.booked, int(line.ends), now):
         return Judgement(chance, Cause.RESERVE)
     is_light &= bool(job.window) or own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
-    changes = schedule.booking_costs(job, line, is_light, now)
+    of_reserve = 1 - schedule.reserve if is_light else schedule.reserve * (starts > now)
+    changes = schedule.booking_costs(job, line, of_reserve, now)
     return (
         Judgement(chance, Cause.QUEUE)
         if changes is None

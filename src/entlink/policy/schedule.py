@@ -230,14 +230,14 @@ class Schedule(ABC):
         self.queue.insert(entry, changes, now, is_warm=not self.bookings.active)
 
     def booking_costs(
-        self, job: Job, line: BookingLine, is_light: bool, now: int
+        self, job: Job, line: BookingLine, of_reserve: float, now: int
     ) -> list[Change] | None:
-        """What a new line would cost each queued order. None if one cannot afford it."""
+        """What a new line would cost each queued order. None if one needs more `of_reserve`."""
         if not self.queue.entries:
             return []
         before = self.queue.claims(now)
         with self.bookings.supposing(job, line):
-            return squeezing(self.queue, before, (1 - self.reserve) * is_light, now)
+            return squeezing(self.queue, before, of_reserve, now)
 
     def _book(self, job: Job, line: BookingLine, now: int) -> None:
         job.setting = self.link_for(job).highest_setting(job.terms.min_fidelity)

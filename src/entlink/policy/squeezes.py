@@ -6,7 +6,7 @@ from entlink.policy.duration import Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.plans import NEWCOMER_WAITS_NS
-from entlink.policy.queue import Queue
+from entlink.policy.queue import BEFORE_THE_TURNS, Queue
 from entlink.policy.standing import Booking
 
 _BURST_NS = 4 * SECOND
@@ -33,7 +33,8 @@ def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> 
         after = plus(after, (queue.pause_ns(new.plan, before[0], now), 0, 0))
     risks: tuple[Risk, Risk] = risk, risk
     if standing.bookings:
-        risks = queue.risk_rule(now), queue.risk_rule(now, new.plan)
+        rule = queue.risk_rule(now)  # No turn can spoil the set of a job that goes before them.
+        risks = rule, queue.risk_rule(now, new.plan) if new.rank > BEFORE_THE_TURNS else rule
     claims = queue.claims(now, new.plan)
     for behind, entry in enumerate(entries[position:], position):
         old = entry.time if behind else queue.needs_of_first(now)

@@ -1,6 +1,7 @@
 """Answers the questions of `wire/queries.py`, each from one moment of the store. None writes."""
 
 from entlink.records import feed, listing, reading
+from entlink.records.coverage import Proof
 from entlink.records.database import StoreError
 from entlink.records.store import Store
 from entlink.records.sums import noted_until
@@ -8,24 +9,17 @@ from entlink.records.tables import FROZEN, SHEET
 from entlink.wire import queries
 from entlink.wire.queries import Answer, Failure, Question, StoreState
 
-SILENT_AFTER_S = 150
-"""An idle end states a span once a minute."""
 
-
-def answer(
-    store: Store, question: Question, now_s: int, heard_since_s: int | None = None
-) -> Answer:
-    """A link is `unverified` if no span of it has come since `heard_since_s`."""
-    times = now_s, now_s - SILENT_AFTER_S if heard_since_s is None else heard_since_s
+def answer(store: Store, question: Question, now_s: int, proof: Proof | None = None) -> Answer:
     try:
         with store.db.transaction(writes=False):
             match question:
                 case queries.GetUsage():
-                    return reading.Reading(store, question.of, *times).usage(question)
+                    return reading.Reading(store, question.of, now_s, proof).usage(question)
                 case queries.GetLevels():
-                    return reading.Reading(store, question.of, *times).levels(question)
+                    return reading.Reading(store, question.of, now_s, proof).levels(question)
                 case queries.GetRefusals():
-                    return reading.Reading(store, question.of, *times).refusals(question)
+                    return reading.Reading(store, question.of, now_s, proof).refusals(question)
                 case queries.ListOrders():
                     return listing.listed(store, question)
                 case queries.FollowOrders():

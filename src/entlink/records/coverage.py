@@ -1,5 +1,6 @@
 """For which times the store has all of a link's orders, and what it can say of the others."""
 
+from collections.abc import Mapping
 from itertools import pairwise
 
 from msgspec import Struct
@@ -11,7 +12,11 @@ from entlink.wire.usage import DAY_S, HOUR_MS, SUM_DAYS
 
 Times = tuple[tuple[int, int], ...]
 """Stretches of time in order, each from one millisecond to another."""
+Proof = Mapping[str, int]
+"""By link, the end of a span that was cut after the question, or `NEVER` if none has come."""
 _MAX_STRETCHES = 256
+_SILENT_AFTER_S = 150
+"""An idle end states a span once a minute."""
 _OVERTAKEN_WITHIN_S = 30
 """After this time, a span that ends before the last one shows that a clock was set back."""
 RECALLED_MS = SUM_DAYS * DAY_S * 1000
@@ -46,7 +51,8 @@ class Known(Struct, array_like=True):
     """Sums from before this time have been pruned."""
     latest: Latest = Latest()
 
-    def add_span(self, span: Span, now_s: int) -> None:
+    def add_span(self, span: Span, now_s: int) -> int:
+        """Returns where it was taken to end."""
         until_ms, last = min(span.until_ms, (now_s + 1) * 1000), self.latest
         self.covered = _longest(self.covered, ((span.since_ms, until_ms),))
         self.first_ms = min(self.first_ms, span.began_ms or NEVER)
@@ -61,6 +67,7 @@ class Known(Struct, array_like=True):
         latest = Latest(until_ms, span.is_removed, tuple(span.open), heard_s)
         is_overtaken = latest < last and abs(now_s - last.heard_s) < _OVERTAKEN_WITHIN_S
         self.latest = last if is_overtaken else latest
+        return until_ms
 
     def add_old(self, old: OldUsage) -> None:
         whole, unread = _in_ms((old.covered,) if old.covered else ()), _in_ms(old.unread)
@@ -108,8 +115,8 @@ class Known(Struct, array_like=True):
         if not _within(self.pruned_short, *whole):
             self.pruned_whole = _longest(self.pruned_whole, (whole,))
 
-    def coverage(self, link: str, of: Selection, now_s: int, heard_since_s: int) -> Coverage:
-        """The running hour is complete so far if the ends have been heard since the given time."""
+    def coverage(self, link: str, of: Selection, now_s: int, proof: Proof | None) -> Coverage:
+        """A question that did not ask the nodes has no `proof`. It is answered as of late."""
         if not self.covered:
             return Coverage(link, "unavailable")
         (lost, others), began_ms, until_ms = self._holes(), self.began_ms, of.until * HOUR_MS
@@ -123,13 +130,14 @@ class Known(Struct, array_like=True):
             (began_ms, self.dropped_ms),
         )
         presumed = others + self.presumed
-        is_due = until_ms <= now_s * 1000 or self.latest.heard_s < heard_since_s
-        is_silent = is_due and not self.latest.is_removed
+        is_recent = proof is None and self.latest.heard_s >= now_s - _SILENT_AFTER_S
+        needed_ms = (proof or {}).get(link, 0 if is_recent or self.latest.is_removed else NEVER)
+        is_over = until_ms <= now_s * 1000 and not self.latest.is_removed
+        is_silent = is_over or self.through_ms < needed_ms
         tail = ((self.through_ms, max(self.through_ms, now_s * 1000) + 1),) if is_silent else ()
         found = Coverage(link, "complete", since_ms // 1000, self.through_ms // 1000)
         found.gaps, found.presumed, found.unverified = (
-            [(a // 1000, -(-b // 1000)) for a, b in _within(_fused(times), from_ms, until_ms)]
-            for times in (gaps, presumed, tail)
+            _in_s(_within(times, from_ms, until_ms)) for times in (gaps, presumed, tail)
         )
         found.state = certainty(found, -NEVER, NEVER)
         return found
@@ -187,6 +195,10 @@ def _without(times: Times, others: Times) -> Times:
     edges = (-NEVER, -NEVER), *others, (NEVER, NEVER)
     between = (_within(times, one[1], other[0]) for one, other in pairwise(edges))
     return tuple(part for parts in between for part in parts)
+
+
+def _in_s(times: Times) -> list[Period]:
+    return [*_fused(tuple((start // 1000, -(-end // 1000)) for start, end in times))]
 
 
 def _in_ms(times: tuple[Period, ...]) -> Times:

@@ -15,7 +15,7 @@ from entlink.records.selecting import bookmark, condition, is_in, links_in, plac
 from entlink.records.store import RECENT_REFUSALS, Store
 from entlink.records.tables import ORDERS
 from entlink.wire import queries
-from entlink.wire.queries import OrderRow, OrdersAnswer, Refusal, Selection
+from entlink.wire.queries import FIRST_HOUR, OrderRow, OrdersAnswer, Refusal, Selection
 from entlink.wire.recording import RefusedOrder
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
@@ -96,9 +96,8 @@ def windows(store: Store, question: queries.ListWindows) -> queries.WindowsAnswe
     store.db.check_whole(tables.NOTES, where, of.since)
     links = {link for (link,) in store.db.run(f"SELECT link FROM notes WHERE {where}", of.since)}
     for link in (link for link in links_in(of, links) if link > after):
-        notes = store.db.select(tables.NOTES, f"WHERE {where} AND link = ?", of.since, link)
-        kept = (packed for note in notes for _, packed in tables.entries_of(note[4]).values())
-        for each in sorted(map(_decode_window, kept), key=lambda each: each.start_ms):
+        kept = windows_of(store, [link], of.since)[link]
+        for each in sorted(kept, key=lambda each: each.start_ms):
             node, app, _ = each.name.split("/")
             is_wanted = is_in(of, (node, app, each.app_id, "", NOBODY))
             if is_wanted and each.start_ms // HOUR_MS < of.until:
@@ -107,6 +106,15 @@ def windows(store: Store, question: queries.ListWindows) -> queries.WindowsAnswe
             answer.next = bookmark(link)
             break
     return answer
+
+
+def windows_of(store: Store, links: list[str], since: int = FIRST_HOUR) -> dict[str, list[Window]]:
+    """By link, those that last into that hour."""
+    found: dict[str, list[Window]] = {link: [] for link in links}
+    where = f"WHERE kind = {tables.WINDOWS} AND hour >= ? AND link IN {marks(len(links))}"
+    for _, _, link, _, data, _ in store.db.select(tables.NOTES, where, since, *links):
+        found[link] += (_decode_window(packed) for _, packed in tables.entries_of(data).values())
+    return found
 
 
 def refused(

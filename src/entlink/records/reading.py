@@ -14,7 +14,7 @@ from entlink.model.orders import Cause, Reason
 from entlink.model.time import NEVER
 from entlink.records import listing, sums
 from entlink.records.ahead import ReadAhead
-from entlink.records.coverage import Known, certainty
+from entlink.records.coverage import Known, Proof, certainty
 from entlink.records.rows import NO_HOUR
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
@@ -30,8 +30,8 @@ _BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)
 
 
 class Reading:
-    def __init__(self, store: Store, of: Selection, now_s: int, heard_since_s: int) -> None:
-        self._store, self._of, self._now_s, self._heard_since_s = store, of, now_s, heard_since_s
+    def __init__(self, store: Store, of: Selection, now_s: int, proof: Proof | None) -> None:
+        self._store, self._of, self._now_s, self._proof = store, of, now_s, proof
         self._known = store.known()
         self._links = links_in(of, {*self._known, *of.links})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
@@ -135,7 +135,7 @@ class Reading:
         known = self._known.get(link) or Known()
         if needs_rows:
             known = replace(known, incomplete=(*known.incomplete, (-NEVER, self._migrated_ms)))
-        return known.coverage(link, self._of, self._now_s, self._heard_since_s)
+        return known.coverage(link, self._of, self._now_s, self._proof)
 
     def _misdated(self, coverage: Coverage, days: list[int]) -> list[int]:
         of, link = self._of, coverage.link

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
-from entlink.records import feed, rows, tables, upkeep
+from entlink.model.windows import MAX_WINDOWS, Window, news_among
+from entlink.records import feed, listing, rows, tables, upkeep
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store, Writer
@@ -59,6 +60,7 @@ class Recorder:
         self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
         self._hurries = 0
+        self._answered: dict[str, tuple[int, int]] = {}  # by link, a span's `hurry` and its end
         self._warned: set[str] = set()
 
     # Nodes
@@ -105,9 +107,11 @@ class Recorder:
         awaited = dict.fromkeys((node, each.worker) for node, each in batches if not each.can_wait)
         replies: list[tuple[str, Stored | Copies]]
         replies = [(node, Stored(worker, last[node, worker].number)) for node, worker in awaited]
-        for node, asked in questions.items():
+        if asked := [(node, each) for node, own in questions.items() for each in own]:
+            links = {q.link for _, q in asked if isinstance(q, AskOpen) and q.wants_windows}
             with self.store.db.transaction(writes=False):
-                replies += [(node, self._copies(node, each, now_s)) for each in asked]
+                windows = listing.windows_of(self.store, [*links])
+                replies += [(node, self._copies(node, q, windows, now_s)) for node, q in asked]
         return replies
 
     def take_lone_spans(self) -> list[Span]:
@@ -123,6 +127,10 @@ class Recorder:
         self._hurries += 1
         asked = ((node, self._among(node, links)) for node in self._links)
         return self._hurries, [(node, Hurry(self._hurries, own)) for node, own in asked if own]
+
+    def proof(self, ref: int) -> dict[str, int]:
+        """The end of each link's stored span that was cut after the `Hurry` of this `ref`."""
+        return {link: ms for link, (hurry, ms) in self._answered.items() if hurry >= ref}
 
     def _among(self, node: str, links: Collection[str] | None) -> list[str]:
         return [link for link in self.links(node) if links is None or link in links]
@@ -188,17 +196,21 @@ class Recorder:
                 for each in spans:
                     if isinstance(each, OldUsage):
                         known[each.link].add_old(each)
-                    else:
-                        known[each.link].add_span(each, now_s)
+                        continue
+                    until_ms = known[each.link].add_span(each, now_s)
+                    if each.hurry > self._answered.get(each.link, (0, 0))[0]:
+                        self._answered[each.link] = each.hurry, until_ms
                 yield writer
         except BaseException:
-            self._repeats, self._lone = Repeats(), {}
+            self._repeats, self._lone, self._answered = Repeats(), {}, {}
             self._unconfirmed.clear()
             raise
 
     # What an end asks
 
-    def _copies(self, node: str, question: AskOpen | AskName, now_s: int) -> Copies:
+    def _copies(
+        self, node: str, question: AskOpen | AskName, windows: dict[str, list[Window]], now_s: int
+    ) -> Copies:
         answer = Copies(question.ref, [], [])
         if isinstance(question, AskName):
             since_ms = now_s * 1000 - question.within_ms
@@ -207,6 +219,8 @@ class Recorder:
             last = {row.link: row for row in reversed(named)}.values()
             answer.found += [_copy(row) for row in last if _may_have_run(row, since_ms)]
         elif self._is_own(node, question.link):
+            kept = news_among(windows[question.link] if question.wants_windows else (), {})
+            answer.windows = tuple(sorted(kept, key=lambda each: each.end_ms)[-MAX_WINDOWS:])
             for order in question.orders:
                 hour = NO_HOUR if order.hour is None else order.hour
                 for row in self.store.named(order.name, [question.link]):

@@ -1,4 +1,12 @@
-"""The store's tables. docs/records.md says what each is for."""
+"""The store's tables, which are the same in SQLite and PostgreSQL.
+
+orders       a row for each order; all but plainly fulfilled stored ones keep their record too
+notes        all else that the store is told of a link, by the kinds below
+sums, stale  the sums for each link's hours and days, and the hours that have changed since
+cursors      how far the store has got with each node and with its twin
+runs         which changes each of its writers has made
+days         the days that have records; `entlink_counts` has the store's format and counters
+"""
 
 from typing import Any, NamedTuple
 

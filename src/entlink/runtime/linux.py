@@ -97,15 +97,17 @@ def cpu_quota(root: Path = Path("/")) -> float:
     return quota
 
 
-def idle_ns_by_cpu() -> dict[int, int]:
-    """It is empty if the kernel hides that."""
+def times_by_cpu() -> dict[int, list[int]]:
+    """In ns: user, nice, kernel, idle, disk, hard and soft interrupts, and withheld. It is empty if
+    the kernel hides them."""
     tick_ns = SECOND // os.sysconf("SC_CLK_TCK")
-    rows = [line.split(None, 6) for line in _read_machine("stat")[1:]]
-    return {
-        int(row[0][3:]): (int(row[4]) + int(row[5])) * tick_ns  # idle, and waiting for a disk
-        for row in rows
-        if row[0].startswith(b"cpu")
-    }
+    rows = [line.split() for line in _read_machine("stat")[1:] if line.startswith(b"cpu")]
+    return {int(row[0][3:]): [int(ticks) * tick_ns for ticks in row[1:9]] for row in rows}
+
+
+def idle_ns_by_cpu() -> dict[int, int]:
+    """Waiting for a disk counts as idle."""
+    return {cpu: sum(times[3:5]) for cpu, times in times_by_cpu().items()}
 
 
 def disk_interrupts_by_cpu() -> dict[int, int]:
@@ -116,10 +118,15 @@ def disk_interrupts_by_cpu() -> dict[int, int]:
     return {}
 
 
+def cpu_turns(thread: int) -> list[int]:
+    """How long a thread has run and waited for a CPU, and how often. It is empty if it is gone."""
+    return list(map(int, _read_proc(thread, "schedstat").split()[:3]))
+
+
 def cpu_waits(pid: int) -> tuple[int, int]:
     """How long a process has waited for a CPU, and how often it has run. Zeros if it is gone."""
-    _, waited_ns, runs, *_ = _read_proc(pid, "schedstat").split() or (0, 0, 0)
-    return int(waited_ns), int(runs)
+    _, waited_ns, runs = cpu_turns(pid) or (0, 0, 0)
+    return waited_ns, runs
 
 
 def set_affinity(pid: int, cpus: Iterable[int]) -> None:

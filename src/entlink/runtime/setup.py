@@ -61,11 +61,12 @@ _MANY_LINKS_PER_CPU = 30
 class TakeoverPlan(NamedTuple):
     settings: Takeover
     spares: Sequence[str] | None = None
-    """Without any, the other hosts share a lost one's parts. None keeps the present standbys."""
+    """They stand by before any other host does. None keeps the present standbys."""
     capacity: int | None = None
     tls_files: tuple[Path | None, Path | None, Path | None] = None, None, None
     """They are copied to `Layout.etcd_tls_files`."""
     user_file: Path | None = None
+    standby_count: int | None = None
 
     def connect(self, network: Network) -> None:
         self._check_tls_files()
@@ -77,7 +78,9 @@ class TakeoverPlan(NamedTuple):
     def apply_to(self, network: Network) -> None:
         self.connect(network)
         if self.spares is not None or not network.hosts:
-            standbys.assign_all(network, self.spares or ())
+            standbys.assign_all(network, self.spares or (), self.standby_count)
+        elif self.standby_count:
+            standbys.settle(network, self.standby_count)
         for entry in network.hosts.values():
             entry.capacity = self.capacity or entry.capacity
 

@@ -124,6 +124,11 @@ class Supervisor:
 
     def wait(self) -> int:
         """Block until something else ends the network, and return the launcher's exit status."""
+        if self._launcher.poll() is None:
+            with open(linux.pidfd_open(self._launcher.pid), "rb", buffering=0) as ended:
+                # A signal that comes just before a system call is handled only once that returns.
+                while not linux.is_readable(ended.fileno(), 1):
+                    pass
         return self._launcher.wait()
 
     def wait_ready(self, timeout_s: float = 60) -> float:

@@ -8,9 +8,8 @@ from contextlib import asynccontextmanager
 class Turns:
     """A turn that is slow leaves its place to the next, so silent nodes cost little time."""
 
-    def __init__(self, at_once: int, slow_s: float, *, grows: bool = False) -> None:
-        """If it `grows`, a slow turn leaves its place to two others, for good."""
-        self._places, self._slow_s, self._grows = asyncio.Semaphore(at_once), slow_s, grows
+    def __init__(self, at_once: int, slow_s: float) -> None:
+        self._places, self._slow_s = asyncio.Semaphore(at_once), slow_s
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -19,8 +18,7 @@ class Turns:
         def give_way() -> None:
             nonlocal is_slow
             is_slow = True
-            for _ in range(1 + self._grows):
-                self._places.release()
+            self._places.release()
 
         await self._places.acquire()
         timer = asyncio.get_running_loop().call_later(self._slow_s, give_way)

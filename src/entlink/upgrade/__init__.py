@@ -1,1 +1,1 @@
-"""All the code that knows about earlier releases: their disks, and their clients."""
+"""All the code that knows about the disks of earlier releases."""

@@ -162,6 +162,8 @@ class Span(Struct, frozen=True, array_like=True):
     """When both ends last restarted together, or 0. No span vouches for the instant before."""
     is_alone: bool = False
     """The peer has not confirmed it, so it holds only if this end has not been replaced."""
+    hurry: int = 0
+    """The `ref` of the last `Hurry` on this connection that came before the span was cut."""
 
 
 # From the recorder
@@ -211,6 +213,7 @@ class Copies(_Message):
     readmitted: list[str] = []
     """The names in `AskOpen` that the link has in a row with the same `submitted`, which is not
     None, and a higher `opened`."""
+    windows: tuple[Window, ...] = ()
 
 
 class Reply(_Message):
@@ -273,6 +276,8 @@ class AskOpen(_Message):
     ref: int
     link: str
     orders: list[OpenOrder]
+    wants_windows: bool = False
+    """Also give the link's windows, or the `MAX_WINDOWS` that end last."""
 
 
 class AskName(_Message):

@@ -51,12 +51,19 @@ def full_disk(stage: Stage, node: str) -> None:
     lines = {end: stage.connect(end, "stranger") for end in (stage.a, stage.b)}
     for line in lines.values():
         line.ask("accept", senders=["*/stranger"])
-    with stage.parts[node].disk_full():
+
+    def order_until_refused() -> None:
         for _ in range(500):
             if "quote" in lines[stage.a].order(stage.b, SHORT_STREAM, receiver="stranger"):
                 break
             time.sleep(0.02)
         time.sleep(1)
+
+    with stage.parts[node].disk_full(), contextlib.ExitStack() as stack:
+        order_until_refused()
+        # A checkpoint may fit in the room that was left for the log's line.
+        stack.enter_context(stage.parts[node].disk_full(can_log=False))
+        order_until_refused()
         for here, there in (stage.a, stage.b), (stage.b, stage.a):
             answer = stage.connect(here, "stranger").order(there, SHORT_STREAM, receiver="stranger")
             stage.expect(check, f"{node} is full, and {here} orders", answer, "disk_trouble")

@@ -1,12 +1,14 @@
 """Drills on planned change, made under running orders."""
 
 import json
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import entlink
 
+from .. import network
 from ..probes import ONE_PAIR, STREAM
 from .stage import Stage, read_both
 
@@ -76,6 +78,42 @@ def removals(stage: Stage) -> None:
     stage.expect(CHECK, "a removed link", answer, "no_such_link")
 
 
+def renewal(stage: Stage) -> None:
+    """A leaked token is shut out, and the application keeps its order."""
+    thief = stage.connect(stage.a)
+    thief.ask("get_links")
+    with _stream(stage, "probe", STREAM | {"pairs": 1500, "deadline_ms": 40_000}):
+        stage.change("app", "renew", "probe")
+        stage.expect(CHECK, "a leaked line", thief.ask("get_links"), "busy", "denied", "closed")
+        again = stage.connect(stage.a, token=thief.me["token"])
+        stage.expect(CHECK, "a leaked token", again.wait(), "denied")
+
+
+def drained_link(stage: Stage) -> None:
+    """It refuses work through restarts and lost disks, and a long order waits for its end."""
+    check, folder, link = "8.9 a link's drain lasts", stage.layout.folder, f"{stage.a}:{stage.b}"
+
+    def refusals() -> list[str | None]:
+        ways = (stage.a, stage.b), (stage.b, stage.a), (stage.b, "c")
+        answers = (stage.connect(n).ask("get_quote", peer=p, terms=ONE_PAIR) for n, p in ways)
+        return [answer["quote"].get("reason") for answer in answers]
+
+    with _stream(stage, "probe", STREAM | {"pairs": 1500, "deadline_ms": 90_000}):
+        network.command(folder, "drain", link).check_returncode()
+        for nodes in (), (stage.a,), (stage.b,), (stage.a, stage.b):
+            for node in nodes:
+                stage.parts[node].kill()
+                if len(nodes) == 1:
+                    shutil.rmtree(stage.disk(node))
+            for node in nodes:
+                stage.parts[node].start()
+            network.wait_until_listening(stage.layout)
+            time.sleep(4)
+            found = refusals()
+            stage.record.observe(check, found == ["draining", "draining", None], (nodes, found))
+        network.command(folder, "drain", link, "--undo").check_returncode()
+
+
 @contextmanager
 def _stream(stage: Stage, app: str, terms: dict) -> Iterator[None]:
     """A measured order that is open throughout, and must then be fulfilled."""
@@ -94,4 +132,6 @@ DRILLS = {
     "held-pairs": held_pairs,
     "rotation": rotation,
     "removals": removals,
+    "renewal": renewal,
+    "link-drain": drained_link,
 }

@@ -85,7 +85,7 @@ class Stage(Probes):
         if command:
             network.command(self.layout.folder, *command).check_returncode()
         for process in self.parts.values():
-            process.signal(signal.SIGHUP)
+            process.tell(signal.SIGHUP)
         time.sleep(1)
 
     def set_retention(self, seconds: float) -> None:
@@ -108,10 +108,15 @@ class Stage(Probes):
         for part in (name, *nodes):
             self.parts[part].kill()
         next((self.layout.folder / "nature").rglob(f"{self.a}*{self.b}.nature")).unlink()
-        command = [sys.executable, "-m", skewed.__name__, str(skew_s), network.ENTLINK]
-        command += ["station", name, "-d", str(self.layout.folder)]
-        self.parts[name] = Process(command, self.logs / f"{name}.log")
+        self.misdate("station", name, skew_s)
         self.start(name, *nodes)
+
+    def misdate(self, kind: str, name: str, skew_s: int) -> None:
+        """Kills the part. From its next start on, its process alone reads a wrong wall clock."""
+        self.parts[name].kill()
+        command = [sys.executable, "-m", skewed.__name__, str(skew_s), network.ENTLINK]
+        command += [kind, name, "-d", str(self.layout.folder)]
+        self.parts[name] = Process(command, self.logs / f"{name}.log")
 
     def hang_up(self) -> None:
         """Closes every line."""

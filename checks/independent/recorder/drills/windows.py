@@ -1,5 +1,6 @@
 """Drills on windows and on the operator's limits. The link a:b makes 200 pairs a second."""
 
+import json
 import statistics
 import threading
 import time
@@ -13,7 +14,7 @@ import entlink
 
 from ...checker import odds
 from ..hosts.site import SPARE, Site, comes_true
-from ..network import Layout
+from ..network import Layout, command
 from ..record import Record, now
 from .sharing import PAIRS_PER_S, SENSING, TRICKLE
 from .stage import Stage
@@ -216,6 +217,43 @@ def rules(stage: Stage) -> None:
         expect("and with its link", own.windows(small)[0].ended == "no_such_link")
 
 
+def both_disks(stage: Stage) -> None:
+    """Only the record stores have a cancel and a later window, as both ends lose their disks."""
+    check, a, tomorrow = "12.15 the store keeps windows", stage.a, datetime.now(UTC) + DAY
+
+    def listed() -> set[tuple[str, str | None]]:
+        lines = command(stage.layout.folder, "windows", "--json").stdout.splitlines()
+        return {(each["name"], each.get("ended")) for each in map(json.loads, lines)}
+
+    with connected(stage.layout, stage.b) as client:
+        first = reserve(client, a, tomorrow)
+        old = stage.copy_both()
+        made = [*client.cancel_window(first), reserve(client, a, tomorrow + DAY)]
+        told = {(window.name, window.ended) for window in made}
+        stage.record.observe(check, comes_true(lambda: listed() == told, 10), (told, listed()))
+        time.sleep(2)  # for the other twin
+        for disks in old, dict.fromkeys(old):
+            stage.replace_disks(disks)
+            found = client.windows(peer=a)
+            stage.record.observe(check, found == made, (disks, found))
+
+
+def wrong_clocks(stage: Stage) -> None:
+    """The lead's clock is set to within the window, to long after its end, and then right."""
+    check, a = "12.16 a wrong clock only shifts it", stage.a
+    with connected(stage.layout, stage.b) as client:
+        window = reserve(client, a, datetime.now(UTC) + DAY)
+        for skew, is_open in (DAY + HOUR / 2, True), (3 * DAY, False), (0 * DAY, False):
+            stage.misdate("node", a, round(skew.total_seconds()))
+            stage.start(a)
+            time.sleep(5)
+            quote = client.quote(a, entlink.Terms(**FITTING), window=window.id)
+            holds = (quote.reason != "window_closed") == is_open
+            stage.record.observe(check, holds, (skew, quote))
+        found = client.windows(window)
+        stage.record.observe(check, found == [window] and quote.retry_after_ms, (found, quote))
+
+
 def limits(stage: Stage, node: str, peer: str) -> None:
     """The application may have a fifth of the link, for ten minutes."""
     check, layout = "12.13 limits hold on every path", stage.layout
@@ -253,6 +291,27 @@ def limits(stage: Stage, node: str, peer: str) -> None:
         (fates,) = side_by_side(layout, [Flow("key", node, peer, terms, per_s)], 25, skip_s=10)
         share = sum(fate.state == "fulfilled" for fate in fates) * terms["pairs"] / 15 / PAIRS_PER_S
         stage.record.observe(check, 0.1 < share < 0.25, f"a flood of {terms} got {share:.2f}")
+    _limits_bind_no_more_than_they_say(stage, node, peer)
+
+
+def _limits_bind_no_more_than_they_say(stage: Stage, node: str, peer: str) -> None:
+    """After its floods, a quarter of its share is served. The limit lasts until it is lifted."""
+    check, large = (
+        "12.17 a limit is no more than that",
+        entlink.Terms("measure", 6000, 0.8, 100_000),
+    )
+    small = Flow("key", node, peer, TRICKLE | {"pairs": 2}, 0.05 * PAIRS_PER_S / 2, even=True)
+    (fates,) = side_by_side(stage.layout, [small], 12, skip_s=3)
+    refused = sum(fate.state == "over_share" for fate in fates)
+    stage.record.observe(check, not refused, f"{refused} of {len(fates)} were over its share")
+    with connected(stage.layout, node, "key") as client:
+        for lost in node, peer:
+            stage.replace_disks({lost: None})
+            limit = client.quote(peer, large).limit
+            stage.record.observe("12.13 limits hold on every path", limit == "max_share", lost)
+            time.sleep(3)
+        stage.change("app", "limit", "key", "--clear")
+        stage.record.observe(check, not (quote := client.quote(peer, large)).reason, quote)
 
 
 DRILLS = {
@@ -262,6 +321,8 @@ DRILLS = {
     "window-unused": unused,
     "window-crowd": crowded_calendar,
     "window-rules": rules,
+    "window-both-disks": both_disks,
+    "window-wrong-clocks": wrong_clocks,
     "limits-at-follower": partial(limits, node="b", peer="a"),
     "limits-at-lead": partial(limits, node="a", peer="b"),
 }

@@ -12,12 +12,15 @@ from tempfile import TemporaryDirectory
 from ..network import Layout, command
 from ..processes import send
 from ..record import Record
-from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers
+from .site import HOSTS, MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers
 
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
 KINDS += "parts", "parts", "workers", "etcd"
 KINDS += "host_and_member", "host_in_edit", "host_in_rotation"
 KINDS += "host_in_node_drain", "host_in_link_drain", "host_in_move", "start_without_etcd"
+LAST = "host_and_standby"
+"""It leaves parts on their second standbys, so it strikes once, after all others."""
+KINDS += (LAST,)
 CUTS = ("host_without_etcd",)
 _CUT_FROM = {"cut": ("etcd", "hosts", "clients"), "cut but for clients": ("etcd", "hosts")}
 
@@ -263,6 +266,18 @@ class Faults:
         self._await_take_over(peer)
         for host in hosts:
             self._bring_back(host)
+
+    def _host_and_standby(self, node: str, _: str) -> None:
+        """The second standby takes the node, and its links serve while both are still lost."""
+        lost = self._site.hosts()[node], SPARE
+        for host in lost:
+            self._lose_machine(host)
+        witness = min({*HOSTS} - {*lost})
+        is_taken = comes_true(lambda: self._site.hosts(witness)[node] not in lost, 20)
+        self._record.observe("H1 a lost host is taken over", is_taken, (node, "with its standby"))
+        self._await_health("a take-over by a second standby")
+        time.sleep(5)
+        self._bring_back(*lost)
 
     def _workers(self, node: str, _: str) -> None:
         self._note("kill", node, planned=True)

@@ -159,9 +159,9 @@ class Site:
             }
         self.firewall.cut(machine, [match for other in others for match in ways[other]])
 
-    def hosts(self) -> dict[str, str]:
-        """Each part's host, as the spare has it."""
-        network = json.loads((self.out / SPARE / "network.json").read_text())
+    def hosts(self, seen_by: str = SPARE) -> dict[str, str]:
+        """Each part's host."""
+        network = json.loads((self.out / seen_by / "network.json").read_text())
         parts = (
             network["nodes"] | network["stations"] | network["processors"] | network["recorders"]
         )

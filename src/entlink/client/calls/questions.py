@@ -45,15 +45,19 @@ def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wi
 
     They are those on the link to `peer`, or on all. Raises `NodeBusy` if one is catching up.
     """
-    peers = [peer]
-    if not peer:
-        listed = yield from ask(client, wire.GetLinks, wire.Links)
-        peers = [*(link.peer for link in listed.links), *listed.removed]
     found: list[wire.Status] = []
-    for each in peers:
+    for each in (yield from peers(client, peer)):
         question = partial(ask, client, wire.GetOrders, wire.Orders, peer=each)
         found += (yield from patiently(client, question)).orders
     return found
+
+
+def peers(client: BaseClient, peer: str | None) -> Steps[list[str]]:
+    """This one, or else all, with those of removed links that have orders or windows left."""
+    if peer:
+        return [peer]
+    listed = yield from ask(client, wire.GetLinks, wire.Links)
+    return [*(link.peer for link in listed.links), *listed.removed]
 
 
 def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[NotFound | None]:

@@ -8,7 +8,7 @@ from typing import Self
 from msgspec import Struct
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import links
+from entlink.client.calls.questions import peers
 from entlink.client.calls.waiting import ask, patiently
 from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused
 from entlink.client.reader import Steps
@@ -103,10 +103,19 @@ def _about(
 ) -> Steps[list[Window]]:
     if isinstance(window, Window):
         peer, window = window.peer, window.name
-    name, found = client.session.name_of(window) if window else "", []
-    for each in [peer] if peer else [link.peer for link in (yield from links(client))]:
+    elif not isinstance(window, str | None):
+        raise InvalidRequest(f"`window` must be a Window, or an ID or name as text, not {window!r}")
+    name, found, busy = client.session.name_of(window) if window else "", [], None
+    for each in (yield from peers(client, peer)):
         question = partial(ask, client, kind, wire.Windows, peer=each, window=name)
-        if (answer := (yield from patiently(client, question))).refusal:
+        try:
+            answer = yield from patiently(client, question)
+        except NodeBusy as error:
+            busy = busy or error  # The other links' windows are still cancelled.
+            continue
+        if answer.refusal:
             raise InvalidRequest(f"node {client.credential.node} has no link to {each}")
         found += [Window.of(told, each) for told in answer.windows]
+    if busy:
+        raise busy
     return found

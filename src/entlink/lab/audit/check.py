@@ -117,7 +117,8 @@ def audit(
         check_drains(name, link, placed[name], disruptions, findings)
         first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
         rights = Entitlements(name, sharing, first_at)
-        check_fairness(name, link.physics, rights, placed[name], disruptions, findings)
+        windows = (record for _, record in seen.windows)
+        check_fairness(name, link.physics, rights, placed[name], windows, disruptions, findings)
         check_windows(name, link.physics, rights, placed[name], seen, disruptions, findings)
         ProgressChecker(link.physics, rights.reserve, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(

@@ -141,14 +141,11 @@ class Gauge:
             return sample
         for part, first in parts.items():
             for pid in linux.family_of(first):
-                try:
-                    counts = Path(f"/proc/{pid}/schedstat").read_bytes().split()
-                    has_run = pid not in earlier or earlier[pid].ran_ns != int(counts[0])
+                with suppress(OSError, ValueError):  # The process has ended.
+                    ran_ns, waited_ns, turns = linux.cpu_turns(pid)
+                    has_run = pid not in earlier or earlier[pid].ran_ns != ran_ns
                     state = "" if has_run else _state_of(pid)
-                except OSError:  # The process has ended.
-                    continue
-                ran_ns, waited_ns, turns = map(int, counts[:3])
-                sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, state)
+                    sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, state)
         return sample
 
 

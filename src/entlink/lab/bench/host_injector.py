@@ -132,9 +132,9 @@ class _Watch:
             outage.serving_after_s = self._elapsed_s()
 
     def _do_standbys_serve(self) -> bool:
-        parts = self.before.parts
+        parts = self._network.parts
         try:
-            standbys = {self._hosts.running[parts[part].standby] for part in self.moved_at}
+            standbys = {self._hosts.running[parts[part].host] for part in self.moved_at}
             if self.moved_at.keys() - {part for each in standbys for part in each.pids()}:
                 return False
             for standby in standbys:

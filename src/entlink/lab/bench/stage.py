@@ -26,7 +26,6 @@ from entlink.lab.scenario import Scenario
 from entlink.model.time import SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import RECORDER_PREFIX, is_hardware
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.linux import now_ns
@@ -165,11 +164,10 @@ class ReplayStage:
     @contextmanager
     def _measuring(self, usage: Usage) -> Iterator[None]:
         def read() -> tuple[float, ...]:
-            by_part = self.supervisor.cpu_by_part()
-            stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_hardware(part))
-            recorders_s = sum(s for part, s in by_part.items() if part.startswith(RECORDER_PREFIX))
-            nodes_s = sum(by_part.values()) - stations_s - recorders_s
-            return time.monotonic(), nodes_s, stations_s, recorders_s, self._pool.cpu_s()
+            by_job = dict.fromkeys(("nodes", "stations", "recorders"), 0.0)
+            for part, cpu_s in self.supervisor.cpu_by_part().items():
+                by_job[time_use.job_of(part)] += cpu_s
+            return time.monotonic(), *by_job.values(), self._pool.cpu_s()
 
         before, counts = read(), time_use.count(self.supervisor.pids())
         yield

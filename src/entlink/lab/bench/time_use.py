@@ -4,15 +4,13 @@ import os
 import time
 from collections.abc import Mapping
 from contextlib import suppress
-from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from entlink.model.time import SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.network import RECORDER_PREFIX, is_hardware
-
-TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 
 
 class Use(Struct):
@@ -35,7 +33,7 @@ class TimeUse(Struct, frozen=True):
 
 class Counts(NamedTuple):
     at_s: float
-    ticks: dict[str, int]
+    states_ns: dict[str, int]
     threads: dict[int, tuple[str, list[int]]]
     """Each thread's job, with its nanoseconds running and queued, and its runs."""
 
@@ -44,15 +42,15 @@ def count(parts: Mapping[str, int]) -> Counts:
     """`parts` has each part's first process. This process's other descendants are applications."""
     jobs = dict.fromkeys(linux.family_of(os.getpid())[1:], "applications and supervisor")
     for part, first in parts.items():
-        jobs |= dict.fromkeys(linux.family_of(first), _job_of(part))
+        jobs |= dict.fromkeys(linux.family_of(first), job_of(part))
     threads = {}
     for pid, job in jobs.items():
         with suppress(OSError):  # The process has ended.
-            for task in Path(f"/proc/{pid}/task").iterdir():
-                is_writer = job == "nodes" and int(task.name) != pid
-                counts = [*map(int, (task / "schedstat").read_bytes().split())]
-                threads[int(task.name)] = "nodes' writers" if is_writer else job, counts
-    return Counts(time.monotonic(), _ticks(), threads)
+            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+                is_writer = job == "nodes" and thread != pid
+                if counts := linux.cpu_turns(thread):
+                    threads[thread] = "nodes' writers" if is_writer else job, counts
+    return Counts(time.monotonic(), _states_ns(), threads)
 
 
 def between(before: Counts, after: Counts) -> TimeUse:
@@ -64,31 +62,29 @@ def between(before: Counts, after: Counts) -> TimeUse:
             (now - then) / span_s for now, then in zip(counts, earlier, strict=True)
         )
         use = jobs.setdefault(job, Use())
-        use.running += ran / 1e9
-        use.queued += queued / 1e9
+        use.running += ran / SECOND
+        use.queued += queued / SECOND
         use.runs_per_s += runs
     shares = {
-        state: round((ticks - before.ticks[state]) * TICK_S / span_s / cpus, 4)
-        for state, ticks in after.ticks.items()
+        state: round((ns - before.states_ns[state]) / SECOND / span_s / cpus, 4)
+        for state, ns in after.states_ns.items()
     }
     return TimeUse(cpus, shares, jobs)
 
 
-def _job_of(part: str) -> str:
+def job_of(part: str) -> str:
     if part.startswith(RECORDER_PREFIX):
         return "recorders"
     return "stations" if is_hardware(part) else "nodes"
 
 
-def _ticks() -> dict[str, int]:
+def _states_ns() -> dict[str, int]:
     """It is empty if the kernel hides them."""
-    own = {f"cpu{cpu}" for cpu in os.sched_getaffinity(0)}
-    try:
-        rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    except OSError:
+    own = os.sched_getaffinity(0)
+    rows = [times for cpu, times in linux.times_by_cpu().items() if cpu in own]
+    if not rows:
         return {}
-    columns = zip(*(map(int, row[1:9]) for row in rows if row[0] in own), strict=True)
-    user, nice, kernel, idle, disk, hard, soft, withheld = map(sum, columns)
+    user, nice, kernel, idle, disk, hard, soft, withheld = map(sum, zip(*rows, strict=True))
     return {
         "user": user + nice,
         "kernel": kernel + hard + soft,

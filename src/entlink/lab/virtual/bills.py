@@ -46,10 +46,10 @@ def figures_of(row: UsageRow) -> Figures:
 def bill(cluster: Cluster, store: int = 0, per: Per = "hour") -> Bill:
     """The recorder first asks the nodes for all that they have, which takes a few seconds."""
     recorder = cluster.recorders[store]
-    asked_at_s = recorder.wall_s
-    recorder.post(recorder.hurry)
+    refs: list[int] = []
+    recorder.post(lambda: refs.append(recorder.hurry()))
     cluster.run((ANSWER_PATIENCE_NS + COMMIT_NS) / SECOND + 0.1)
-    usage = recorder.ask(GetUsage(per=per), heard_since_s=asked_at_s)
+    usage = recorder.ask(GetUsage(per=per), recorder.core.proof(refs[0]) if refs else {})
     orders = recorder.ask(ListOrders(limit=MAX_PAGE))
     assert isinstance(usage, UsageAnswer) and isinstance(orders, OrdersAnswer), (usage, orders)
     assert usage.next is None and orders.next is None

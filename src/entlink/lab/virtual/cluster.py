@@ -36,6 +36,7 @@ from entlink.runtime.config.keyring import as_written, node_config, station_conf
 from entlink.runtime.config.network import OPERATOR, UNREADY_STATES
 from entlink.runtime.config.processors import parcel_secrets, served_by
 from entlink.runtime.config.vault import issue_secrets
+from entlink.runtime.errors import NotReady
 from entlink.runtime.faults import Fault
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S, plan_network
 from entlink.storage.ledger import CHECKPOINT_BYTES
@@ -47,7 +48,7 @@ CLOCK_NAME = "virtual"
 TIMED_SYNCS = 9
 
 
-class ClusterNotReady(Exception):
+class ClusterNotReady(NotReady):
     """The cluster did not start serving."""
 
 
@@ -192,6 +193,7 @@ class Cluster:
 
     def confine(self, cpus: int, turn_ns: int) -> Cpus:
         """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
+        assert not self.timing.max_drift_ppm, "the nodes of one machine have one clock"
         shared = Cpus(cpus, turn_ns)
         machine = Machine(min(cpus / len(self.nodes), 1), len(self.nodes), [0.0] * SHARED_CELLS)
         for node in self.nodes.values():

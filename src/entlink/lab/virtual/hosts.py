@@ -202,7 +202,7 @@ class VirtualHosts:
                 report.whole[node] = [link_name(node, peer) for peer in peers]
         reports |= {host: HostReport(Revision()) for host in self._outages}
         cooling = {
-            part for part, at in self._taken_at.items() if now < at + _SETTINGS.rest_s * SECOND
+            part: 0 for part, at in self._taken_at.items() if now < at + _SETTINGS.rest_s * SECOND
         }
         return Notices(network.revision, reports, network.hosts.keys() - lapsed, set(), cooling)
 

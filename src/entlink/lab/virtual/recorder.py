@@ -12,8 +12,10 @@ from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.stream import VirtualStream
 from entlink.lab.virtual.timing import Timing
 from entlink.model.config import RecorderConfig
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.records.answers import answer
+from entlink.records.coverage import Proof
 from entlink.records.recorder import Batch, Recorder
 from entlink.records.sqlite import Sqlite
 from entlink.records.store import Store
@@ -22,6 +24,7 @@ from entlink.wire.queries import Answer, Changes, Question
 
 COMMIT_NS = SECOND
 REDIAL_NS = 200 * MS
+_POLL_NS = 20 * MS
 _TOKEN = "virtual"
 
 
@@ -50,6 +53,7 @@ class RecorderProcess(Process):
         self._streams: dict[VirtualStream, tuple[str, NodeProcess]] = {}
         self._partial: dict[VirtualStream, bytes] = {}
         self._commit_at = NEVER
+        self._hurries_until = 0
 
     @property
     def wall_s(self) -> int:
@@ -59,12 +63,16 @@ class RecorderProcess(Process):
     def is_sound(self) -> bool:
         return self.running and not (self.faults or self._blocked)
 
-    def ask(self, question: Question, heard_since_s: int | None = None) -> Answer:
+    def ask(self, question: Question, proof: Proof | None = None) -> Answer:
         """No time passes."""
-        return answer(self.store, question, self.wall_s, heard_since_s=heard_since_s)
+        return answer(self.store, question, self.wall_s, proof)
 
     def hurry(self) -> int:
-        """Returns the `ref` for `core.awaited`."""
+        """Returns the `ref` for `core.proof`. Links that are named soon after are asked too."""
+        self._hurries_until = self.now() + ANSWER_PATIENCE_NS
+        return self._hurry()
+
+    def _hurry(self) -> int:
         ref, requests = self.core.hurry()
         for node, request in requests:
             self._tell(node, request)
@@ -118,6 +126,8 @@ class RecorderProcess(Process):
             if isinstance(message, recording.Batch):
                 self.watch(self._streams[stream][1], message)
             self.core.receive(self._streams[stream][0], message)
+            if self.now() < self._hurries_until and getattr(message, "links", None):
+                self.loop.call_at(self.loop.now + _POLL_NS, self.post, self._hurry)
             self._commit_at = min(self._commit_at, self.now() + COMMIT_NS)
 
     def _tell(self, node: str, message: recording.FromRecorder) -> None:

@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.lead.epochs import Epochs
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import flow_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import Calibration
 from entlink.model.refusals import refusal
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import MAX_AHEAD_MS, MAX_WINDOWS, Window
 from entlink.policy import explanations
 from entlink.policy.job import Job
@@ -21,6 +22,9 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import WantWindow, WindowRefused
 from entlink.wire.records import Ticket, WindowsChanged
 
+_PAIRS_TO_RECOVER = 1000
+"""A station may need several hundred pairs to see that its link is bright again."""
+
 
 class LeadWindows:
     def __init__(
@@ -29,6 +33,8 @@ class LeadWindows:
         """`is_whole` says whether the policy has every admitted order."""
         self._end, self._epochs, self._policy, self._is_whole = end, epochs, policy, is_whole
         self._slices: dict[str, Slice] = {}
+        self.unmet_ns: dict[Window, int] = {}
+        """For how long the link has been unable to honour each of these open windows."""
         policy.slices.wall_ns = lambda: end.host.wall_ns()
 
     def follow(self, changed: Iterable[Window] | None, now: int) -> None:
@@ -47,25 +53,35 @@ class LeadWindows:
         if names:
             self._policy.set_windows([*slices.values()], self._end.clock.at_least(now))
 
-    def beyond_the_hardware(self, now: int) -> dict[Window, Reason]:
-        """The windows that a new calibration cannot honour. Of those that clash, the newest go."""
-        link, wall = self._policy.calibrated, self._end.host.wall_ns()
-        ending, open = dict[Window, Reason](), dict[Window, Slice]()
-        for name, new in sorted(self._slices.items(), key=lambda each: each[1].starts):
-            window = self._end.book.windows[name]
-            if reason := _dead_end(new, link):
-                ending[window] = reason
-                continue
-            open = {w: each for w, each in open.items() if each.ends > new.starts} | {window: new}
-            while reason := _dead_end(_sum([*open.values()]), link):
-                ending[newest := max(open, key=lambda w: w.opened)] = reason
-                del open[newest]
-        return {window: why for window, why in ending.items() if window.end_ms * MS > wall}
+    def beyond_the_hardware(self) -> dict[Window, Reason]:
+        """The windows that a new calibration cannot honour."""
+        return _beyond(self._begun_by(NEVER), self._policy.calibrated)
+
+    def keep_house(self, now: int) -> dict[Window, Reason]:
+        """The open windows for which the link has long been seen to be dark, or too dim."""
+        findings, epoch, hardware = self._epochs.findings, self._epochs.current, self._end.hardware
+        if self.unmet_ns:
+            hardware.station.probe()  # It speaks only of changes, so it may be long dead.
+        if not (epoch and self._epochs.is_equipped()) or epoch.rests or hardware.trouble(now):
+            return {}
+        link, rate = self._policy.calibrated, 0 if findings.stays_dark else findings.health.rate
+        open = self._begun_by(self._end.host.wall_ns()) if rate < 1 else []
+        unmet = _beyond(open, replace(link, attempt_hz=link.attempt_hz * rate)) if open else {}
+        self.unmet_ns = {w: self.unmet_ns.get(w, 0) + HOUSEKEEPING_NS for w in unmet}
+        why = Reason.LINK_DARK if findings.stays_dark else Reason.HOPELESS
+        return {w: why for w, ns in self.unmet_ns.items() if ns > _patience_ns(w, link)}
+
+    def _begun_by(self, by: int) -> list[Window]:
+        """Those that have not ended, and are not over."""
+        windows, wall = self._end.book.windows, self._end.host.wall_ns()
+        return [windows[n] for n, s in self._slices.items() if s.starts <= by and wall < s.ends]
 
     def use(self, ticket: Ticket, job: Job, now: int) -> Quote | None:
         """Give the job the window that its order names. Returns the refusal if that is closed."""
         window = self._end.book.windows.get(f"{flow_of(ticket.name)}/{ticket.window}")
         found, wall = window and self._slices.get(window.name), self._end.host.wall_ns()
+        if not window and now < self._end.third_copy.windows_awaited_until:
+            return refusal(Reason.CATCHING_UP)
         if not (window and found and window.app_id == ticket.app_id and wall < found.ends):
             return refusal(Reason.WINDOW_CLOSED)
         if wall < found.starts:
@@ -87,7 +103,7 @@ class LeadWindows:
         wall_ms, link_now = end.host.wall_ns() // MS, end.clock.at_least(now)
         if not wall_ms < window.end_ms <= wall_ms + MAX_AHEAD_MS:
             return WindowRefused(wish.number, refusal(Reason.WINDOW_CLOSED))
-        if reason := _dead_end(new := _slice(window, link := self._policy.calibrated), link):
+        if reason := _dead_end(link := self._policy.calibrated, new := _slice(window, link)):
             return WindowRefused(wish.number, refusal(reason))
         quote, free_at = self._policy.calendar.judge_window(new, wish.limits, link_now)
         if quote:
@@ -96,7 +112,9 @@ class LeadWindows:
             full = replace(refusal(Reason.TOO_MANY_ORDERS), cause=Cause.PLACES)
             return WindowRefused(wish.number, full)
         removals = max(window.removals, end.config.removals)
-        window = replace(window, opened=self._epochs.stamp(), removals=removals)
+        # A stamp would not do, as epochs begin anew when both disks are lost.
+        opened = max([wall_ms, *(each.opened + 1 for each in end.book.windows.values())])
+        window = replace(window, opened=opened, removals=removals)
         end.replica.publish(WindowsChanged((window,), dropped), Pace.TWICE)
         self.follow(None if dropped else [window], now)
         return None
@@ -127,11 +145,27 @@ def _slice(window: Window, link: Calibration) -> Slice:
     return Slice(flow_of(window.name), window.start_ms * MS, window.end_ms * MS, part, qubits)
 
 
-def _sum(slices: list[Slice]) -> Slice:
-    return Slice("", 0, 0, sum([s.part for s in slices]), sum([s.qubits for s in slices]))
+def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
+    """Those that such a link cannot honour. Of those that clash, the newest go."""
+    ending, open = dict[Window, Reason](), dict[Window, Slice]()
+    for window in sorted(windows, key=lambda w: w.start_ms):
+        if reason := _dead_end(link, new := _slice(window, link)):
+            ending[window] = reason
+            continue
+        open = {w: each for w, each in open.items() if each.ends > new.starts} | {window: new}
+        while reason := _dead_end(link, *open.values()):
+            ending[newest := max(open, key=lambda w: w.opened)] = reason
+            del open[newest]
+    return ending
 
 
-def _dead_end(need: Slice, link: Calibration) -> Reason | None:
-    if need.part > 1 + 1e-9:
+def _patience_ns(window: Window, link: Calibration) -> float:
+    """An ending is for good, so a window outlasts a spell of up to a tenth of its length."""
+    spell_ns = min(max((window.end_ms - window.start_ms) * MS // 10, 10 * SECOND), 3600 * SECOND)
+    return max(spell_ns, _PAIRS_TO_RECOVER / (link.emitters * link.emitter_rate) * SECOND)
+
+
+def _dead_end(link: Calibration, *needs: Slice) -> Reason | None:
+    if sum(each.part for each in needs) > 1 + 1e-9:
         return Reason.HOPELESS
-    return Reason.TOO_FEW_QUBITS if need.qubits > link.qubits + 1e-9 else None
+    return Reason.TOO_FEW_QUBITS if sum(s.qubits for s in needs) > link.qubits + 1e-9 else None

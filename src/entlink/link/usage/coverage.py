@@ -51,8 +51,8 @@ class Audience:
     """Whether every store is connected, and has been sent the whole archive."""
     wake_at: int = NEVER
     """When to send them more."""
-    ask_about_open: Callable[[str, list[OpenOrder], TakeCopies], None] = lambda *_: None
-    """It asks every store about a link's orders, in place of any earlier question of that link."""
+    ask_about_open: Callable[[str, list[OpenOrder], bool, TakeCopies], None] = lambda *_: None
+    """It asks every store about a link's orders, and perhaps windows, in place of any earlier."""
 
 
 @dataclass(slots=True, eq=False)
@@ -97,6 +97,7 @@ class Coverage:
         self._time_ms = time_ms
         self._marked_at = self._asked_at = -NEVER
         self._marked_facts = 0, 0
+        self._owes_mark = False
         self._offset_ms = -NEVER  # of the lead's calendar from this node's clock, at most
         self._lead_offset_ms: int | None = None  # the same, at least, as a follower last heard it
         self._early_ms = NEVER  # the first mark of a calendar that has been set back
@@ -111,7 +112,7 @@ class Coverage:
         """The latest that the calendar showed at this time of the node's. It needs a `mark`."""
         return self._offset_ms + at // MS
 
-    def span(self, whole_ms: int) -> Span | None:
+    def span(self, whole_ms: int, hurry: int) -> Span | None:
         """The store has this end's `records`, and all that it has filed since `whole_ms`."""
         covered, book = self._book.covered, self._book
         if self.mark is None or covered.since_ms == NEVER:
@@ -123,8 +124,8 @@ class Coverage:
             return None
         still_open = [order.record.opened for order in self.records if self.is_open(order)]
         times = since_ms, self.mark.ms, lost_ms
-        past = covered.began_ms, covered.cold_ms
-        return Span(book.link, *times, still_open, self.is_removed, *past, self.mark.is_alone)
+        past = self.is_removed, covered.began_ms, covered.cold_ms
+        return Span(book.link, *times, still_open, *past, self.mark.is_alone, hurry)
 
     def is_open(self, order: LinkOrder) -> bool:
         return self._book.open.get(order.name) is order
@@ -156,11 +157,16 @@ class Coverage:
         self._alarms.setdefault((self._mark_if_alone, None), now + ANSWER_PATIENCE_NS * 3 // 4)
         if not self._book.leads:
             self._channel.send(WantMark(now))
-        return self._mark(now, Pace.URGENT) or not self._book.leads
+        self._mark_soon(None, now)
+        return True
 
     def peer_asks(self, wanted: WantMark, now: int) -> None:
         self._asked_at = wanted.asked_at
-        self._mark(now, Pace.URGENT)
+        self._mark_soon(None, now)
+
+    def _mark_soon(self, _: None, now: int) -> None:
+        """With too many marks under way, the next waits for one of them to count."""
+        self._owes_mark = not self._mark(now, Pace.URGENT) and self._book.leads
 
     def peer_says(self, marked: Marked, now: int) -> None:
         is_urgent = marked.pace == Pace.URGENT
@@ -284,6 +290,8 @@ class Coverage:
                 self.records |= copies.records
             elif mark.is_echoed:
                 self.mark, self.records = mark, copies.records
+                if self._owes_mark:
+                    self._alarms[self._mark_soon, None] = 0
             else:
                 return
             self.unsafe.popleft()

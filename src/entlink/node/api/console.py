@@ -176,7 +176,7 @@ class Console:
             request.ref,
             self._clients.config.name,
             (now - self._started_at) / SECOND,
-            len(self._clients.connections),
+            self._clients.seated,
             self._host.draining,
             self._host.log.complaint or self._host.log.ledger.complaint,
             {"syncs": self._host.log.syncs, **self._starts},

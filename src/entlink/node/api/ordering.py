@@ -4,7 +4,7 @@ from entlink.link import troubles
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import MADE_UP, order_name
-from entlink.model.orders import Reason
+from entlink.model.orders import Cause, Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
@@ -91,6 +91,14 @@ class Ordering:
         elif unchecked and request.unique_id:
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):
+            link.tally.refuse(connection, ticket, quote, now, submitted)
+        elif (
+            terms.mode == "measure"
+            and connection.stays_behind(request, now)
+            and (quote := end.host.line.refusal(ticket, now)).cause is Cause.CPU
+        ):
+            # The order needs its client's acknowledgements, and those would be read as late.
+            # On a node with CPU time to spare the delay is on the way, and does not grow.
             link.tally.refuse(connection, ticket, quote, now, submitted)
         else:
             asking = self._request(link, connection, ticket, deadline, request, now)

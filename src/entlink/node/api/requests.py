@@ -205,7 +205,8 @@ class Requests:
 
     def _get_links(self, connection: ClientConnection, request: client.GetLinks, now: int) -> None:
         neighbours = [reports.neighbour(link, now) for link in self._links.present]
-        removed = [link.end.config.peer for link in self._links.removed if link.end.book.open]
+        ends = (link.end for link in self._links.removed)
+        removed = [end.config.peer for end in ends if end.book.open or end.book.windows]
         connection.send(client.Links(request.ref, neighbours, removed))
 
     def _order(

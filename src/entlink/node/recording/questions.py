@@ -47,6 +47,9 @@ class Questions:
         for store in stores:
             self._send(store, message)
 
+    def shorten(self, ref: int, until: int) -> None:
+        self._open[ref].until = min(self._open[ref].until, until)
+
     def withdraw(self, ref: int) -> None:
         self._open.pop(ref, None)
 

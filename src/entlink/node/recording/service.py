@@ -16,7 +16,7 @@ from entlink.link.end import End
 from entlink.link.host import Host
 from entlink.link.usage.coverage import TakeCopies
 from entlink.model.config import NodeConfig
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -42,6 +42,8 @@ RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
 _LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
+_TWIN_NS = 50 * MS
+"""How much longer it waits after a store has found nothing, as that one may have been restored."""
 _ORDERS_A_QUESTION = 8
 """So many records fit one line, even if each has a full window of unsaved pairs."""
 
@@ -222,15 +224,18 @@ class Recording:
     def find(
         self, name: str, then: Callable[[list[Copy] | None, int], None], now: int, *, asks_all: bool
     ) -> None:
-        """As `ask`, but for the last orders of this name that the quickest store has, or all."""
+        """As `ask`, but for the last orders of this name that any store has, or all."""
         answers: list[Copies] = []
 
         def answered(answer: Answer | None, is_last: bool, now: int) -> None:
             answers.extend([answer] if isinstance(answer, Copies) else [])
-            if is_last or not asks_all:
+            own = [c for each in answers for c in each.found if self.has_link(c.link)]
+            if is_last or (own and not asks_all):
                 self._questions.withdraw(question.ref)
-                own = [c for each in answers for c in each.found if self.has_link(c.link)]
                 then(own if answers else None, now)
+            elif not asks_all:
+                self._questions.shorten(question.ref, now + _TWIN_NS)
+                self._host.audience.wake_at = now
 
         within_ms = round(self._clients.config.retention_s * 1000)
         question = AskName(self._host.new_run(), name, within_ms)
@@ -250,7 +255,9 @@ class Recording:
             self._host.audience.wake_at = min(self._host.audience.wake_at, until)
         return can_ask
 
-    def _ask_about_open(self, link: str, orders: list[OpenOrder], take: TakeCopies) -> None:
+    def _ask_about_open(
+        self, link: str, orders: list[OpenOrder], wants_windows: bool, take: TakeCopies
+    ) -> None:
         """A store that is away is asked when it is back."""
 
         def answered(ref: int, answer: Answer | None, is_last: bool, now: int) -> None:
@@ -263,8 +270,9 @@ class Recording:
         for ref in self._about_open.get(link, ()):
             self._questions.withdraw(ref)
         self._about_open[link] = unanswered = set[int]()
-        for start in range(0, len(orders), _ORDERS_A_QUESTION):
-            question = AskOpen(self._host.new_run(), link, orders[start:][:_ORDERS_A_QUESTION])
+        for start in range(0, len(orders) or wants_windows, _ORDERS_A_QUESTION):
+            some = orders[start:][:_ORDERS_A_QUESTION]
+            question = AskOpen(self._host.new_run(), link, some, wants_windows and not start)
             unanswered.add(question.ref)
             self._questions.ask(question, self._confirmed, partial(answered, question.ref), NEVER)
 

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec import Raw
 
@@ -31,6 +32,15 @@ class _Sent:
     missed_ns: int = -NEVER
     whole_ms: int = 0
     """The spool's `missed_ns` on the link's calendar. A store would keep each new estimate."""
+    hurry: int = 0
+    """The last `Hurry` that a mark has followed."""
+
+
+class _Hurry(NamedTuple):
+    ref: int
+    at: int
+    until: int
+    """It waits for a mark until then."""
 
 
 class Shipment:
@@ -43,8 +53,8 @@ class Shipment:
         self._number = self._retry_at = self._unconfirmed_bytes = 0
         self._unconfirmed: deque[tuple[int, int, int]] = deque()  # numbers, places and sizes
         self._sent: dict[str, _Sent] | None = None
-        self._hurries: dict[str, tuple[int, int, int]] = {}
-        """By link, a `Hurry`'s `ref`, its time, and until when to wait for a mark."""
+        self._hurries: dict[str, list[_Hurry]] = {}
+        """By link, the first and the last of those that are unanswered."""
 
     @property
     def has_room(self) -> bool:
@@ -58,12 +68,12 @@ class Shipment:
         """When to read on, or else to answer a `Hurry`, even with no span."""
         if self.has_more:
             return max(now + _PAUSE_NS, self._retry_at)
-        return min((until for *_, until in self._hurries.values()), default=NEVER)
+        return min((each[0].until for each in self._hurries.values()), default=NEVER)
 
     def hurry(self, link: str, ref: int, now: int, *, expects_mark: bool) -> None:
         """A stream of requests does not put off the answer to the first."""
-        until = now + ANSWER_PATIENCE_NS * expects_mark
-        self._hurries[link] = ref, now, min(until, self._hurries.get(link, (0, 0, NEVER))[2])
+        last = _Hurry(ref, now, now + ANSWER_PATIENCE_NS * expects_mark)
+        self._hurries[link] = [*self._hurries.get(link, [])[:1], last]
 
     def stored(self, number: int) -> None:
         while self._unconfirmed and self._unconfirmed[0][0] <= number:
@@ -95,10 +105,10 @@ class Shipment:
                 size += self._add_open(batch, end, sent, BATCH_BYTES - size)
                 if self.has_more:
                     break
+            if link in self._hurries:
+                self._add_hurried(batch, end, sent, now)
             if coverage.mark is not sent.mark:
                 self._add_span(batch, end, sent, now)
-            if link in self._hurries:
-                self._add_hurried(batch, end, now)
         is_news = size or batch.spans or batch.hurried or batch.links is not None
         if not (is_news or spool.place != place):
             return None
@@ -130,10 +140,15 @@ class Shipment:
                 sent.missed_ns, sent.whole_ms = self._spool.missed_ns, whole_ms
         sent.mark = mark
         sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
-        batch.spans += filter(None, [coverage.span(sent.whole_ms)])
+        batch.spans += filter(None, [coverage.span(sent.whole_ms, sent.hurry)])
 
-    def _add_hurried(self, batch: Batch[Raw, Raw], end: End, now: int) -> None:
-        (ref, asked_at, until), mark = self._hurries[end.link], end.coverage.mark
-        if (mark and mark.is_since >= asked_at) or now >= until:
-            batch.hurried.append(Hurried(end.link, ref, end.host.wall_ns() // SECOND))
-            del self._hurries[end.link]
+    def _add_hurried(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
+        waiting, mark = self._hurries[end.link], end.coverage.mark
+        for hurry in list(waiting):
+            if mark and mark.is_since >= hurry.at:
+                sent.hurry, sent.mark = hurry.ref, None
+            elif now < hurry.until:
+                return
+            batch.hurried.append(Hurried(end.link, hurry.ref, end.host.wall_ns() // SECOND))
+            del waiting[0]
+        del self._hurries[end.link]

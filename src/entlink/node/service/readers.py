@@ -352,6 +352,8 @@ class Readers(metaclass=Slotted):
                 ticket, connection.client, order.record.submitted or 0
             )
             is_counted = told is not None or order.side == RECEIVER  # at the requester's node
+            # Its holder's verdict has made it a failure, which its row counts.
+            is_counted |= reason is Reason.DEADLINE and not rules.was_refused(order.record)
             self._tally.refuse(connection, ticket, quote, now, is_counted=is_counted)
             self._unlink(order.name)
 

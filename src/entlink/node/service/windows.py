@@ -17,7 +17,7 @@ from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Reason
 from entlink.model.refusals import refusal
 from entlink.model.time import MS, SECOND
-from entlink.model.windows import Window, news_among
+from entlink.model.windows import MAX_WINDOWS, Window, news_among
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.wire.channel import Pace
@@ -77,9 +77,24 @@ class WindowService:
                 ):
                     ending[window] = Reason.CANCELLED
             if self._lead and not end.is_removed:
-                ending = self._lead.beyond_the_hardware(now) | ending
+                ending = self._lead.beyond_the_hardware() | ending
             self._finish(ending, now)
         self.settled(now)
+
+    def keep_house(self, now: int) -> bool:
+        """Returns whether the link may have something to send."""
+        if lead := self._lead if self._end.book.windows else None:
+            self._finish(lead.keep_house(now), now)
+        return bool(lead and lead.unmet_ns)
+
+    def recall(self, recorded: tuple[Window, ...], now: int) -> None:
+        """Take in what a record store knows. A full table has dropped those that are over."""
+        end, known = self._end, self._end.book.windows
+        news = news_among(recorded, known)
+        if 2 * (len(known) + len(news)) > MAX_WINDOWS:
+            news = tuple(w for w in news if w.name in known or w.end_ms > end.time_ms(now))
+        self._publish(news, now)
+        self.review(now)
 
     def settled(self, now: int) -> None:
         """Both disks may now have all changes."""
@@ -87,7 +102,7 @@ class WindowService:
         news = tuple(w for name, w in windows.items() if self._recorded.get(name) is not w)
         if news and self._is_settled:
             self._end.host.log.spool(WindowNote(self._end.link, news))
-            self._recorded = dict(windows)
+            self._end.host.audience.wake_at, self._recorded = now, dict(windows)
         for number in list(self._asked):
             self._advance(number, now)
 
@@ -99,6 +114,9 @@ class WindowService:
     def _advance(self, number: int, now: int) -> None:
         connection, request = self._asked[number]
         if self._end.replica.state is not SERVING or connection.closed:
+            return
+        if now < (until := self._end.third_copy.windows_awaited_until):
+            self._end.alarms[self._advance, number] = until
             return
         if not isinstance(request, Reserve):
             found = self._visible(connection, request.window)
@@ -138,14 +156,15 @@ class WindowService:
         return [w for w in found if flow_of(w.name) == connection.flow and app.owns(w.app_id)]
 
     def _finish(self, reasons: Mapping[Window, Reason], now: int) -> None:
-        end, now_ms = self._end, self._end.time_ms(now)
-        ended = [
-            replace(w, ended=why, ended_ms=now_ms) for w, why in reasons.items() if not w.ended
-        ]
-        if ended:
-            end.replica.publish(WindowsChanged(tuple(ended)), Pace.TWICE)
+        ms = self._end.time_ms(now)
+        ended = (replace(w, ended=why, ended_ms=ms) for w, why in reasons.items() if not w.ended)
+        self._publish(tuple(ended), now)
+
+    def _publish(self, changed: tuple[Window, ...], now: int) -> None:
+        if changed:
+            self._end.replica.publish(WindowsChanged(changed), Pace.TWICE)
             if self._lead:
-                self._lead.follow(ended, now)
+                self._lead.follow(changed, now)
 
     def _answer(self, number: int, answer: Windows | Error) -> None:
         self._end.alarms.pop((self._give_up, number), None)
@@ -153,8 +172,10 @@ class WindowService:
         self._with_lead.discard(number)
         self._asked.pop(number)[0].send(answer)
 
-    def _give_up(self, number: int, _: int) -> None:
-        why = f"node {self._end.config.peer} has yet to confirm this: ask again"
+    def _give_up(self, number: int, now: int) -> None:
+        is_stores = now < self._end.third_copy.windows_awaited_until
+        who = "a record store" if is_stores else f"node {self._end.config.peer}"
+        why = f"{who} has yet to confirm this: ask again"
         self._answer(number, Error("busy", why, self._asked[number][1].ref))
 
     # From the other end

@@ -111,8 +111,8 @@ class Notices(NamedTuple):
     leased: set[str]
     resting: set[str]
     """The hosts that have lately been stopped cleanly."""
-    cooling: set[str]
-    """The parts that have lately been taken over."""
+    cooling: dict[str, int]
+    """The parts that have lately been taken over, each with the number of that version."""
     upgrade: Upgrade | None = None
     shut_out: frozenset[str] = frozenset()
     """The hosts whose reports are not signed with a key that counts."""
@@ -185,12 +185,13 @@ class Board:
         reports = read_all("reports/", HostReport)
         heard = {name.removeprefix("reports/") for name in values if name.startswith("reports/")}
         leases = (lease for name, (_, lease) in values.items() if not name.startswith("leases/"))
+        cooling = ((int(at), parts) for at, parts in read_all("cooling/", list[str]).items())
         return Notices(
             self._head_in(values["head"][0] if "head" in values else None),
             reports,
             leased := set(read_all("leases/", bool)),
             set(read_all("resting/", bool)),
-            {part for parts in read_all("cooling/", list[str]).values() for part in parts},
+            {part: number for number, parts in sorted(cooling) for part in parts},
             read_all("upgrade", Upgrade).get(""),
             frozenset(heard - reports.keys()),
             frozenset(filter(None, leases)),

@@ -7,6 +7,7 @@ and one node's key is of no use for posing as another.
 import datetime
 import hmac
 import ipaddress
+from collections.abc import Iterable
 
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -22,10 +23,10 @@ VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 
 
 def self_signed(
-    node: str, host: str, former: str | None = None, standby: str = ""
+    node: str, host: str, former: str | None = None, standbys: Iterable[str] = ()
 ) -> tuple[str, str]:
     """A new certificate and its key, as PEM. It also names the hosts of a `former` one."""
-    named = map(_general_name, filter(None, (host, standby)))
+    named = map(_general_name, (host, *standbys))
     hosts = dict.fromkeys([*named, *(_hosts(former) if former else ())])
     key = ec.generate_private_key(ec.SECP256R1())
     serial = x509.random_serial_number()

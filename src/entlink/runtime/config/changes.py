@@ -311,7 +311,7 @@ def set_standbys(layout: Layout, hosts: Mapping[str, str]) -> list[str]:
     with _editing(layout) as (network, edit):
         parts = network.parts
         for part, host in hosts.items():
-            parts[part].standby = host
+            parts[part].put_first(host)
         return _save(layout, network, edit)
 
 
@@ -439,8 +439,8 @@ def _save(
 ) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
-    check_network(network)
     before, changed = peek_network(layout), [*edit.left.changed]
+    check_network(network, before)
     incarnations.note_founders(network, before)
     if edit.parts is not None:
         edit.parts |= upkeep.concerned(before, network) | {node for node, _ in renewed}

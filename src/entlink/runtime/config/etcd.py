@@ -4,7 +4,6 @@ Only this module uses the client library, and only once a request is made. No no
 """
 
 import json
-import math
 import ssl
 import sys
 import time
@@ -68,11 +67,19 @@ class Put(NamedTuple):
     lease: int = 0
 
 
+class _Seen(NamedTuple):
+    """The last answer about the keys with one prefix."""
+
+    asked_at_s: float
+    revision: int
+    rows: dict[str, dict[str, str]]
+
+
 class Etcd:
     def __init__(self, layout: Layout, urls: Iterable[str], timeout_s: float) -> None:
         self._members = [(url, _client(layout, url, timeout_s)) for url in urls]
         self._user_file = layout.etcd_user
-        self._seen: dict[str, tuple[float, int, dict[str, dict[str, str]]]] = {}
+        self._seen: dict[str, _Seen] = {}
 
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
@@ -97,19 +104,18 @@ class Etcd:
         Every host keeps asking for these, and among many hosts some have nearly always changed.
         So it asks only for the later ones, unless their number shows that a key has gone.
         """
-        at_s, revision, known = self._seen.pop(prefix, (-math.inf, 0, {}))
-        request, now_s = _range(prefix), time.monotonic()
-        if now_s > at_s + _RESTORE_TAKES_S:
-            revision, known = 0, {}
-        answer = self._post("/kv/range", **request, min_mod_revision=revision + 1)
-        known |= {row["key"]: row for row in answer.get("kvs", ())}
+        request, now_s, seen = _range(prefix), time.monotonic(), self._seen.pop(prefix, None)
+        if seen is None or now_s > seen.asked_at_s + _RESTORE_TAKES_S:
+            seen = _Seen(now_s, revision=0, rows={})
+        answer = self._post("/kv/range", **request, min_mod_revision=seen.revision + 1)
+        known = seen.rows | {row["key"]: row for row in answer.get("kvs", ())}
         if (
             int(answer.get("count", 0)) != len(known)
-            or int(answer["header"]["revision"]) < revision
+            or int(answer["header"]["revision"]) < seen.revision
         ):
             answer = self._post("/kv/range", **request)
             known = {row["key"]: row for row in answer.get("kvs", ())}
-        self._seen[prefix] = now_s, int(answer["header"]["revision"]), known
+        self._seen[prefix] = _Seen(now_s, int(answer["header"]["revision"]), known)
         rows = known.values()
         return {
             _name(row, prefix): (b64decode(row.get("value", "")), int(row.get("lease", 0)))

@@ -70,11 +70,26 @@ class LimitsEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields
 class PartEntry(Endpoint, kw_only=True, omit_defaults=True):
     standby: str = ""
     """The host that takes the part over if its own is lost. The two then change places."""
+    further_standbys: tuple[str, ...] = ()
+    """Each counts only while those before it are lost too."""
+
+    @property
+    def standbys(self) -> list[str]:
+        return [self.standby, *self.further_standbys] if self.standby else []
 
     @property
     def hosts(self) -> list[str]:
         """The hosts that hold its secrets."""
-        return [self.host, self.standby] if self.standby else [self.host]
+        return [self.host, *self.standbys]
+
+    def set_standbys(self, hosts: Iterable[str]) -> None:
+        self.standby, *further = [*hosts] or [""]
+        self.further_standbys = tuple(further)
+
+    def put_first(self, standby: str) -> None:
+        """A host that is new to the part replaces its first standby."""
+        kept = self.standbys if standby in self.standbys else self.further_standbys
+        self.set_standbys(dict.fromkeys([standby, *kept]))
 
 
 class NodeEntry(PartEntry, omit_defaults=True):
@@ -332,9 +347,13 @@ def check_unmistakable(kind: str, name: str, others: Iterable[str]) -> None:
             raise NetworkError(f"{kind} name {name!r} differs only in case from {other!r}")
 
 
-def check_network(network: Network) -> None:
-    """Raises with the first problem of each entry."""
+def check_network(network: Network, checked: Network | None = None) -> None:
+    """Raises with the first problem of each entry. Those that a `checked` network has are sound."""
     problems: list[str] = []
+    nodes, links = [*network.nodes], [*network.links]
+    if checked and checked.parts.keys() <= network.parts.keys():
+        nodes = [name for name in nodes if checked.nodes.get(name) != network.nodes[name]]
+        links = [name for name in links if checked.links.get(name) != network.links[name]]
 
     def attempt(check: Callable[[Network, str], None], names: Iterable[str]) -> None:
         for name in names:
@@ -344,12 +363,12 @@ def check_network(network: Network) -> None:
                 problems.append(str(error))
 
     attempt(_check_settings, [network.policy])
-    attempt(_check_node, network.nodes)
+    attempt(_check_node, nodes)
     attempt(partial(_check_prefix, STATION_PREFIX), network.stations)
     attempt(partial(_check_prefix, DEVICE_PREFIX), network.devices)
     attempt(_check_processor, network.processors)
     attempt(partial(_check_prefix, RECORDER_PREFIX), network.recorders)
-    attempt(_check_link, network.links)
+    attempt(_check_link, links)
     attempt(_check_link_name, network.removals)
     if problems:
         raise NetworkError(listed(problems))

@@ -233,8 +233,8 @@ def _successor(
     return network
 
 
-def _places(network: Network) -> dict[str, tuple[str, str]]:
-    return {name: (part.host, part.standby) for name, part in network.parts.items()}
+def _places(network: Network) -> dict[str, list[str]]:
+    return {name: part.hosts for name, part in network.parts.items()}
 
 
 def _number_moves(layout: Layout, network: Network, latest: Network) -> None:
@@ -242,8 +242,9 @@ def _number_moves(layout: Layout, network: Network, latest: Network) -> None:
     moved = [name for name, at in parts.items() if name in before and at.host != before[name].host]
     have_run = incarnations.parts_that_may_have_run(layout, network, moved) if moved else ()
     for name in moved:
-        if parts[name].standby == parts[name].host:
-            parts[name].standby = before[name].host
+        if (part := parts[name]).host in part.standbys:
+            part.put_first(part.host)
+            part.standby = before[name].host
         if name in have_run:
             network.incarnations[name] = latest.incarnation(name).number + 1
         network.arrivals.pop(name, None)

@@ -190,8 +190,7 @@ def follow_addresses(layout: Layout, network: Network, parts: Set[str] | None = 
     renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
     for each in load_credentials(layout, here):
         entry = network.nodes[each.node]
-        place = entry.host, entry.port, entry.standby or None
-        if each.node in renamed or (each.host, each.port, each.standby) != place:
+        if each.node in renamed or (each.hosts, each.port) != (entry.hosts, entry.port):
             vault.tokens.setdefault(each.node, {})[each.app] = each.token
     save_credentials(layout, network, vault)
     return sorted(vault.tokens)
@@ -201,11 +200,11 @@ def _rename_host(layout: Layout, network: Network, node: str, keyring: Keyring) 
     """The new certificates name the former host too, where the node stays until its restart."""
     entry = network.nodes[node]
     successors = {
-        each: Identity(*self_signed(node, entry.host, each.certificate, entry.standby))
+        each: Identity(*self_signed(node, entry.host, each.certificate, entry.standbys))
         for each in keyring.identities
         if not all(names_host(each.certificate, host) for host in entry.hosts)
     }
-    if not successors or (network.takeover and layout.is_exported):  # Both hosts need the same.
+    if not successors or (network.takeover and layout.is_exported):  # All hosts need the same.
         return False
     if (rotation := load_rotation(layout)) and (fresh := rotation.fresh.keyrings.get(node)):
         fresh.identities = tuple(successors.get(each, each) for each in fresh.identities)

@@ -105,7 +105,7 @@ def issue_secrets(
         keyring.last_application_id = max([last, *keyring.application_ids.values()])
         if node.tls:
             keyring.identities = had[name].identities or (
-                Identity(*self_signed(name, node.host, standby=node.standby)),
+                Identity(*self_signed(name, node.host, standbys=node.standbys)),
             )
     return vault
 
@@ -151,6 +151,7 @@ def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
                 token,
                 trusted or None,
                 standby=entry.standby or None,
+                further_standbys=entry.further_standbys,
             )
             credentials[layout.credential(node, app)] = credential
     files.write_private(credentials)

@@ -1,8 +1,7 @@
 """A processor's process: the drivers of its nodes' processors behind one socket."""
 
 import os
-
-from msgspec.structs import replace
+from copy import copy
 
 from entlink.hardware.processor import ProcessorDriver, ProcessorSite
 from entlink.runtime.config.addresses import listening_address
@@ -45,7 +44,8 @@ class ProcessorHost(CoreHost):
     def reload(self) -> None:
         entry = self._read_files(self._network)
         self._take_on()
-        if replace(entry, standby=self._entry.standby) != self._entry:
+        (entry := copy(entry)).set_standbys(self._entry.standbys)
+        if entry != self._entry:
             raise NetworkError(f"its own entry is new, which needs `entlink restart {self._name}`")
 
     def stop(self) -> None:

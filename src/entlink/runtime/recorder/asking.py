@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 from msgspec import DecodeError, msgpack
 
 from entlink.client.dialling import BackgroundResolver
+from entlink.model.time import NEVER
 from entlink.runtime.config import recorders
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -16,7 +17,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import lines
-from entlink.runtime.recorder.lines import Health, Refresh, Refreshed
+from entlink.runtime.recorder.lines import Health, Refresh, Refreshed, Require
 from entlink.wire.queries import Failure
 
 LEAST_SILENCE_S = 4 * lines.BEAT_S
@@ -166,13 +167,15 @@ class StoreClient:
             team = [at for at in reached if store_of[at] == store_of[chosen]]
             asked = (at.ask(refresh, Refreshed) for at in team)
             answers = await asyncio.gather(*asked, return_exceptions=True)
-            self.unanswered = {}
+            self.unanswered, proof = {}, dict.fromkeys(self._network.links, NEVER)
             for at, each in zip(team, answers, strict=True):
                 if isinstance(each, Refreshed):
                     self.unanswered |= each.unanswered
+                    proof |= each.proof
                     self.ahead_s |= {part: s - int(time.time()) for part, s in each.wall_s.items()}
                 elif at is chosen:
                     raise each
+            await chosen.ask(Require(proof), Health)
 
     def close(self) -> None:
         if self.recorder:

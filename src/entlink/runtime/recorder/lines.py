@@ -13,6 +13,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct, msgpack
 
 from entlink.client import dialling
+from entlink.records.coverage import Proof
 from entlink.runtime.config.certificates import is_derived_from
 from entlink.runtime.io.tls import server_name
 from entlink.wire import queries, recording
@@ -62,17 +63,23 @@ class Refresh(Struct, tag=True):
 
 
 class Refreshed(Struct, tag=True):
-    """Later questions on this connection call a link `unverified` if it has brought no span."""
-
     unanswered: dict[str, str]
     """Why each of these nodes may have more."""
     is_in_step: bool
     """Whether the store now has all that its twin had. Without a twin it does."""
     wall_s: dict[str, int] = {}
     """What the wall clocks of the recorder and of the nodes that have answered show now."""
+    proof: dict[str, int] = {}
+    """The end of each link's span that was cut after the request."""
 
 
-Request = Greeting | GetHealth | Refresh | queries.Question
+class Require(Struct, tag=True):
+    """Later questions on this connection need this proof. `Health` answers it."""
+
+    proof: Proof
+
+
+Request = Greeting | GetHealth | Refresh | Require | queries.Question
 Response = Health | Refreshed | queries.Answer
 
 decode_request = msgpack.Decoder(Request).decode

@@ -9,11 +9,11 @@ from contextlib import ExitStack, closing, suppress
 
 from msgspec import DecodeError, msgpack
 
+from entlink.records.coverage import Proof
 from entlink.runtime.config import recorders
 from entlink.runtime.io.tls import answer_recorders
 from entlink.runtime.recorder import lines
-from entlink.runtime.recorder.keeper import now_s
-from entlink.runtime.recorder.lines import GetHealth, Greeting, Refresh
+from entlink.runtime.recorder.lines import GetHealth, Greeting, Refresh, Require
 from entlink.runtime.recorder.service import Service
 from entlink.wire.queries import Failure
 
@@ -76,11 +76,11 @@ class Port:
 
     async def _answer_all(self, line: lines.Line, greeting: Greeting) -> None:
         request: lines.Request = greeting
-        heard_since_s = None
+        proof = None
         while self._accepts(greeting):  # A rotation may withdraw its token.
-            if isinstance(request, Refresh):
-                heard_since_s = now_s()
-            line.send(await self._with_beats(line, self._answer(request, heard_since_s)))
+            if isinstance(request, Require):
+                proof = request.proof
+            line.send(await self._with_beats(line, self._answer(request, proof)))
             await line.writer.drain()
             request = lines.decode_request(await line.receive(lines.MAX_REQUEST_BYTES))
 
@@ -91,12 +91,12 @@ class Port:
             hmac.compare_digest(each.encode(), greeting.token.encode()) for each in tokens
         )
 
-    async def _answer(self, request: lines.Request, heard_since_s: int | None) -> bytes:
-        if isinstance(request, Greeting | GetHealth):
+    async def _answer(self, request: lines.Request, proof: Proof | None) -> bytes:
+        if isinstance(request, Greeting | GetHealth | Require):
             return msgpack.encode(self._service.health())
         if isinstance(request, Refresh):
             return msgpack.encode(await self._service.refresh(request))
-        return await self._service.answer(request, heard_since_s)
+        return await self._service.answer(request, proof)
 
     async def _with_beats(self, line: lines.Line, work: Coroutine[None, None, bytes]) -> bytes:
         """The caller waits for a long query, but not for a store that is stuck."""

@@ -14,6 +14,7 @@ from functools import partial
 from msgspec import Struct, msgpack
 
 from entlink.records.answers import answer
+from entlink.records.coverage import Proof
 from entlink.records.database import StoreError
 from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
@@ -30,7 +31,7 @@ class _Errand(Struct):
     place: Place
     question: Question | None
     """None asks for a check of the whole store, which only a `Failure` answers."""
-    heard_since_s: int | None
+    proof: Proof | None
 
 
 class Reader:
@@ -45,14 +46,14 @@ class Reader:
         self._reading: asyncio.Task[bytes] | None = None
 
     async def ask(
-        self, place: Place, question: Question | None, heard_since_s: int | None = None
+        self, place: Place, question: Question | None, proof: Proof | None = None
     ) -> bytes:
         """The answer stays encoded. A question that is cancelled while in line costs nothing."""
         async with self._turn:
             self._line = self._line or lines.Line(*await asyncio.open_connection(sock=self._socket))
             if self._reading:
                 await asyncio.shield(self._reading)
-            self._line.send(msgpack.encode(_Errand(place, question, heard_since_s)))
+            self._line.send(msgpack.encode(_Errand(place, question, proof)))
             self._reading = asyncio.create_task(self._read(self._line))
             return await asyncio.shield(self._reading)
 
@@ -86,6 +87,6 @@ def _answer(errand: _Errand) -> Answer | None:
             if errand.question is None:
                 store.check()
                 return None
-            return answer(store, errand.question, now_s(), errand.heard_since_s)
+            return answer(store, errand.question, now_s(), errand.proof)
     except StoreError as error:
         return Failure(str(error), is_damage=error.is_damage)

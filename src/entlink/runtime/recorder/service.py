@@ -9,9 +9,12 @@ from functools import partial
 from typing import cast
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
 from entlink.model.names import ends_of, links_at
+from entlink.model.time import NEVER
 from entlink.records.answers import answer
+from entlink.records.coverage import Proof
 from entlink.records.database import StoreError
 from entlink.records.recorder import Recorder
 from entlink.runtime.errors import NetworkError
@@ -174,12 +177,13 @@ class Service:
             shipping, following = self._shift
             with suppress(StoreError):
                 steps = shipping.hurry(request), following.catch_up(request.patience_s)
-                return Refreshed(*await asyncio.gather(*steps), shipping.wall_s)
+                refreshed, is_in_step = await asyncio.gather(*steps)
+                return replace(refreshed, is_in_step=is_in_step)
         why = self.health().trouble or "its store is not open"
         return Refreshed(dict.fromkeys(self.settings.network.nodes, why), False)
 
     async def answer(
-        self, question: Question, heard_since_s: int | None, *, is_applications: bool = False
+        self, question: Question, proof: Proof | None, *, is_applications: bool = False
     ) -> bytes:
         await self._has_tried.wait()
         if self._is_damaged:
@@ -188,7 +192,7 @@ class Service:
             data = await self._answer_at_once(question)
         else:
             reader = self._readers[is_applications]
-            data = await reader.ask(self.keeper.place, question, heard_since_s)
+            data = await reader.ask(self.keeper.place, question, proof)
         self._heed(data)
         return data
 
@@ -210,10 +214,11 @@ class Service:
             await following.catch_up(APPLICATIONS_PATIENCE_S)
             if following.is_filling and not following.trouble:
                 return msgpack.encode(Failure("the record store is still filling from its twin"))
-        if self._shift and not question.after:
-            links = question.of.links or links_at(node, self.settings.network.links)
-            await self._shift[0].hurry(Refresh([*links], APPLICATIONS_PATIENCE_S))
-        return await self.answer(question, None, is_applications=True)
+        proof = dict.fromkeys(links_at(node, self.settings.network.links), NEVER)
+        if self._shift and (isinstance(question, GetUsage) or not question.after):
+            refresh = Refresh([*(question.of.links or proof)], APPLICATIONS_PATIENCE_S)
+            proof |= (await self._shift[0].hurry(refresh)).proof
+        return await self.answer(question, proof, is_applications=True)
 
 
 class _Interrupted(Exception):

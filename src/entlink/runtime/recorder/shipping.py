@@ -16,6 +16,7 @@ from msgspec import DecodeError
 
 from entlink.client.dialling import BackgroundResolver
 from entlink.model.names import ends_of
+from entlink.model.time import NEVER
 from entlink.records.recorder import Batch, Recorder
 from entlink.runtime.config import recorders
 from entlink.runtime.recorder import lines
@@ -102,7 +103,7 @@ class Shipping:
         return {node: at.why_absent for node, at in self._contacts.items() if at.why_absent}
 
     @property
-    def wall_s(self) -> dict[str, int]:
+    def _wall_s(self) -> dict[str, int]:
         ahead_s = {self._settings.name: 0, **{n: at.ahead_s for n, at in self._contacts.items()}}
         return {part: now_s() + s for part, s in ahead_s.items() if s is not None}
 
@@ -120,15 +121,15 @@ class Shipping:
             self._contacts[node] = contact = _Contact(addresses[node])
             contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
 
-    async def hurry(self, request: lines.Refresh) -> dict[str, str]:
-        """Store all that these links' ends have. Says why each of some nodes may have more."""
+    async def hurry(self, request: lines.Refresh) -> lines.Refreshed:
+        """Store all that these links' ends have."""
         self._hurries += 1
         try:
             return await self._hurry(request)
         finally:
             self._hurries -= 1
 
-    async def _hurry(self, request: lines.Refresh) -> dict[str, str]:
+    async def _hurry(self, request: lines.Refresh) -> lines.Refreshed:
         links, patience_s = request.links, request.patience_s
         wanted, began_s = None if links is None else set(links), time.monotonic()
         ends = self._contacts.keys() if links is None else {e for n in links for e in ends_of(n)}
@@ -171,9 +172,11 @@ class Shipping:
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
         await self._prove(request.incarnations)
         self._send(await self._call(lambda core: core.commit(now_s())))
+        proof = await self._call(partial(Recorder.proof, ref=min(refs.values(), default=NEVER)))
         whys = {node: at.why_absent for node, at in contacts.items()}
         lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
-        return {node: whys[node] or "it does not answer" for node in late | lost}
+        unanswered = {node: whys[node] or "it does not answer" for node in late | lost}
+        return lines.Refreshed(unanswered, False, self._wall_s, proof)
 
     async def _keep_in_touch(self, node: str, contact: _Contact) -> None:
         names, told = BackgroundResolver(*contact.address[:2]), None

@@ -75,6 +75,8 @@ class CpuAffinity:
         disk_interrupts: Callable[[], Mapping[int, int]] = dict,
     ) -> None:
         self.review_at = 0
+        self.expects_busy_disk = False
+        """A flood does most harm as it begins, so a large machine expects one until it is full."""
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
@@ -126,6 +128,8 @@ class CpuAffinity:
         if (disks_cpu := self._find_disks_cpu(machine, now - then)) != self._disks_cpu:
             self._disks_cpu = disks_cpu
             self._apply(self._pids, set(self._cpus))
+        is_unknown = machine <= _FULL_MACHINE and len(self._cpus) >= _LEAST_CPUS_TO_SPARE_ONE
+        self.expects_busy_disk = is_unknown or disks_cpu is not None
         if not self._crowding.found:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]

@@ -79,11 +79,9 @@ class Probes:
         bind(self._socket, listening_address(own))
         self._thread = Thread(target=self._serve, name="probes", daemon=True)
 
-    def aim(self, network: Network, hosts: set[str]) -> None:
-        """Ask these from now on, and first tell them of this version."""
-        self.wards = wards = {
-            part.host for part in network.parts.values() if part.standby == self._host
-        }
+    def aim(self, network: Network) -> None:
+        """Ask its hosts from now on, and first tell them of this version."""
+        self.wards = wards = {at.host for at in network.parts.values() if self._host in at.standbys}
         often = min(math.ceil(len(wards) / _WARDS_A_ROUND), _CALM_ROUNDS)
         self._revision, self._targets = (
             network.revision.without_ancestors(),
@@ -92,7 +90,7 @@ class Probes:
                     Endpoint(host, network.hosts[host].port),
                     often if host in wards else _CALM_ROUNDS,
                 )
-                for host in hosts - {self._host}
+                for host in network.hosts.keys() - {self._host}
             },
         )
         if not self._thread.ident:

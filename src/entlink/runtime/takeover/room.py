@@ -24,7 +24,7 @@ class Room:
         self._errand.start_if_due(partial(self._try, version))
 
     def _try(self, version: Version) -> None:
-        wards = sum(node.standby == self._host for node in version.network.nodes.values())
+        wards = sum(self._host in node.standbys for node in version.network.nodes.values())
         needed = _BYTES_A_HOST + wards * _BYTES_A_NODE + 2 * len(version.data)
         try:
             for folder in filter(exists, self._folders):

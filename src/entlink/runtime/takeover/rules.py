@@ -72,6 +72,15 @@ def _lacks_more(report: HostReport, present: HostReport | None, part: str) -> bo
     return report.awaits.get(part, 0) < present.awaits.get(part, present.revision.number + 1)
 
 
+def successors(network: Network, notices: Notices, names: Iterable[str]) -> dict[str, str]:
+    """The host to which each part would go: the first of its standbys that runs, if any does."""
+    running, parts = _running(network, notices), network.parts
+    return {
+        name: next(filter(running.__contains__, parts[name].standbys), parts[name].standby)
+        for name in names
+    }
+
+
 def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
     """What keeps each part of a lapsed host from being taken over, or None if nothing does."""
     lapsed, reports = lapsed_hosts(network, notices), current_reports(network, notices)
@@ -81,8 +90,8 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
     witnessed = _witnessed_parts(network, reports)
     load = Counter(node.host for node in network.nodes.values())
     found: dict[str, str | None] = {}
-    for name, part in parts.items():
-        standby, is_node = part.standby, name in network.nodes
+    for name, standby in successors(network, notices, parts).items():
+        part, is_node = parts[name], name in network.nodes
         if not standby:
             found[name] = "real hardware cannot move"
         elif not notices.has_seen(part.host):  # Its parts may serve without a warden.
@@ -91,7 +100,7 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
             found[name] = f"the standby {standby} {why}"
         elif part.host not in reports[standby].silent:
             found[name] = f"it still answers the probes of {standby}"
-        elif name in notices.cooling:
+        elif _is_cooling(notices, name, part.host):
             found[name] = "the last take-over was too recent"
         elif name not in witnessed:
             found[name] = "no neighbour runs with a link's whole history"
@@ -101,6 +110,14 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
             found[name] = None
             load[standby] += is_node
     return found
+
+
+def _is_cooling(notices: Notices, part: str, host: str) -> bool:
+    """A part need not rest on a host that was lost before it had heard of the part."""
+    report = notices.reports.get(host)
+    return part in notices.cooling and not (
+        report and report.revision.number < notices.cooling[part]
+    )
 
 
 def _has_room(network: Network, host: str, nodes: int) -> bool:
@@ -137,7 +154,7 @@ def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set
 
 
 def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Network:
-    after = _with_hosts_swapped(network, parts)
+    after = _with_hosts_swapped(network, parts, successors(network, notices, parts))
     for node in filter(network.nodes.__contains__, parts):
         after.arrivals[node] = Arrival(
             taken_from=network.nodes[node].host,
@@ -222,7 +239,10 @@ def after_return(
     return after
 
 
-def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
+def _with_hosts_swapped(
+    network: Network, names: list[str], hosts: Mapping[str, str] | None = None
+) -> Network:
+    """Without `hosts`, each part goes to its first standby."""
     after = copy.copy(network)
     for table in ("nodes", "stations", "processors", "recorders", "incarnations", "arrivals"):
         setattr(after, table, {key: copy.copy(at) for key, at in getattr(network, table).items()})
@@ -230,6 +250,7 @@ def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
     for name in names:
         part = parts[name]
         assert part.standby
+        part.put_first(hosts[name] if hosts else part.standby)
         part.host, part.standby = part.standby, part.host
         after.incarnations[name] = network.incarnation(name).number + 1
     return after

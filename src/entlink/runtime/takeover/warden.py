@@ -73,7 +73,7 @@ class Warden:
         self._cuts = InjectedCuts(options.schedule_file)
         keys = HostsKeys.load(layout, self._network)
         self._probes = Probes(own, keys, self._cuts.hides, self._wake)
-        self._aim_probes()  # It answers before etcd's library is loaded, which takes long.
+        self._probes.aim(self._network)  # It answers before etcd's slow library is loaded.
         self._board = self._new_board()
         self._witnesses = Witnesses(layout, host, self._wake)
         self._returns = Returns(layout, host)
@@ -192,7 +192,7 @@ class Warden:
 
     def _adopt(self, version: Version) -> None:
         self._custody.adopt(version)
-        self._aim_probes()
+        self._probes.aim(version.network)
         if version.network.takeover != self._board.settings:
             self._board, self._lease.board, self._lease.id = self._new_board(), self._new_board(), 0
 
@@ -234,13 +234,6 @@ class Warden:
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )
-
-    def _aim_probes(self) -> None:
-        """A starting host asks all others. Later it asks only those that have parts to lose."""
-        network, hosts = self._network, set(self._network.hosts)
-        if self._custody.is_confirmed:
-            hosts = {part.host for part in network.parts.values() if part.standby}
-        self._probes.aim(network, hosts)
 
     # Other hosts
 
@@ -289,7 +282,7 @@ class Warden:
         taken = [name for name, why in rules.obstacles(network, notices).items() if why is None]
         taken = [n for n in taken if self._probes.silence_s(parts[n].host) >= SUSPECT_AFTER_S]
         lost = sorted({parts[name].host for name in taken})
-        standbys = sorted({parts[name].standby for name in taken})
+        standbys = sorted({*rules.successors(network, notices, taken).values()})
         if self._host not in standbys or self._awaits_reports(lost, notices):
             return
         after_s = LOST_AFTER_S + TURN_S * max(standbys.index(self._host).bit_length() - 1, 0)

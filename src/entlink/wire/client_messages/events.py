@@ -77,7 +77,7 @@ class Refused(BaseEvent):
     needs_verdict: bool = False
     """With another reason: the node gave up waiting, and the order may have been admitted."""
     stands_ms: float = 0
-    """As in `Acknowledged`."""
+    """As in `acknowledged`."""
 
 
 class Quoted(BaseEvent):
@@ -111,7 +111,7 @@ class Incoming(BaseEvent):
     period: int = 0
     """Of a standing order: the first that this end has not acknowledged."""
     last_seen: Landmark | None = None
-    """An earlier client's, for this one to repeat in `resume` until it has its own."""
+    """An earlier client's `last_seen`, for this one to repeat in `resume` until it has its own."""
     opened: int = 0
     """As in `acknowledged`."""
 
@@ -141,15 +141,15 @@ class StoredPairs(_Pairs):
     born: list[int]
     """About each pair's attempt time: its fidelity bound decays from here."""
     fidelity: float
-    """When they were new: the lowest, if they differ."""
+    """Their fidelity when they were new, or the lowest if they differ."""
     decay_ms: float
     heralded: int | None = None
     """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
     fidelities: list[float] | None = None
-    """On a tunable link, each pair's own."""
+    """On a tunable link, each pair's own fidelity when it was new."""
     period: int | None = None
     left_ms: float = 0
-    """Of a standing order: the set's period, and how long that has left, as in `period`."""
+    """Of a standing order: the time until the set's period ends."""
     chosen: bool = False
     """Of a leg: its holder has chosen the round, and the set comes again with a new limit."""
     early: bool = False
@@ -161,7 +161,7 @@ class MeasuredPairs(_Pairs):
     """Indexes into this end's bases."""
     outcomes: list[int]
     fidelity: float
-    """At measurement, by the link's calibration."""
+    """An estimate of their fidelity at measurement, from the link's calibration."""
     basis_set: tuple[Basis, ...] = ()
     """To a receiver: its bases, which a lost disk can change before the first pairs."""
 
@@ -259,11 +259,11 @@ class Status(BaseEvent):
     """A lower bound on the time to the deadline; in answer to `resume`, from its `now`."""
     committed: int = 0
     acknowledged: tuple[int, int] = (0, 0)
-    """The requester's cursor and the receiver's."""
+    """The positions up to which the requester and then the receiver have acknowledged."""
     lost: tuple[Lost, ...] = ()
     void: tuple[Lost, ...] = ()
     refusal: Quote | None = None
-    """For an unknown order that this node recently refused."""
+    """The refusal of an unknown order, if this node has recently refused it."""
     doubted: bool = False
     """Both nodes restarted together while it was open."""
     settled: int = 0
@@ -279,11 +279,11 @@ class Status(BaseEvent):
     last_seen: Landmark | None = None
     """In answer to `resume`, as in `incoming`."""
     claim: int = 0
-    """That of the `resume` which it answers."""
+    """The `claim` of the `resume` that it answers."""
     reading: bool = False
     """This client does not hold the order, but is sent what is left of it, and its outcome."""
     lifeline: str = ""
-    """At the requester's end, with `attended` and `awaited`: the holder's."""
+    """At the requester's end, with `attended` and `awaited`: the holder's lifeline."""
     released: bool = False
     """Its holder has let go."""
     guessed: bool = False
@@ -304,7 +304,7 @@ class Windows(BaseEvent):
 
     ref: int
     windows: list[Window]
-    """By their starts. A refusal, or a name that the client has no window of, gives none."""
+    """The windows, by their starts. A refusal or an unknown name gives none."""
     refusal: Quote | None = None
     free_start_ms: int | None = None
     """The nearest start at which the link has room for the refused window."""
@@ -339,4 +339,4 @@ class Links(BaseEvent):
     ref: int
     links: list[Neighbour]
     removed: list[str] = []
-    """The peers of removed links that still have open orders."""
+    """The peers of removed links that still have open orders, or windows."""

@@ -21,7 +21,7 @@ class Setback(Struct):
     order: str
     terms: Terms
     chance: float
-    """As it was refused, or as it was admitted."""
+    """The order's chance when it was refused or admitted."""
     age_s: float
 
 
@@ -68,11 +68,11 @@ class LinkReport(Struct):
     held_qubits: int = 0
     setbacks: list[Setbacks] = []
     measured: Measurements | None = None
-    """At the lead."""
+    """At the lead: what the station has seen of the link's rate and fidelity."""
     unsaved_outcomes: int = 0
-    """Those that only this end's disk has, whether their orders still run or not."""
+    """Measured bits that only this end's disk has, whether their orders still run or not."""
     stored_orders: int = 0
-    """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
+    """Orders that a restart would fail: asked for or open, not standing, and not yet overdue."""
     standing_qubits: int = 0
     """Of `held_qubits`, those of standing orders that still run."""
     station_run: int = 0
@@ -85,11 +85,11 @@ class LinkReport(Struct):
     trouble: Reason | None = None
     """Why this end would refuse any order now."""
     disagreements: dict[str, Disagreement] = {}
-    """With `peer`, `station` or `device`."""
+    """Why this end begins no session with its `peer`, `station` or `device`."""
     incarnation: int = 0
-    """This node's, which grows with each of its moves."""
+    """A number of this node, which grows with each of its moves."""
     has_whole_history: bool = False
-    """If so, the other end can move, and the link serves on."""
+    """This end has the link's whole history, so the other can move and the link serve on."""
     awaits_operator: bool = False
     """After a move, neither end is sure to have the whole history. See `entlink vouch`."""
     replaced_heard_s: float | None = None
@@ -118,7 +118,7 @@ class LinkReport(Struct):
     """The open and finished orders on this end's disk."""
     has_usage: bool = False
     has_ticket_books: bool = False
-    """In a move's drain: whether either disk may still have one open."""
+    """In a move's drain: whether either disk may still have tickets set aside."""
     copied_by: int | None = None
     """The peer's incarnation, if that answers and has all the orders and usage of this end."""
     ended_outcomes: int = 0
@@ -150,10 +150,10 @@ class Report(BaseEvent):
     """As each link's, but with those of links that have been removed."""
     wait_ms_sum: float = 0
     removed_links: list[LinkReport] = []
-    """Those that still have orders, usage, refusals or failures."""
+    """The removed links that still have orders, usage, refusals or failures."""
     workers: int = 1
     is_moving: bool = False
     """Whether it is drained until it has moved."""
     wire_version: int = UNSTATED_WIRE_VERSION
     first_generations: dict[str, int] = {}
-    """Those of the applications from 0.5.0 that may have had a namesake."""
+    """The first generation of each upgraded application that may have had a namesake."""

@@ -98,7 +98,7 @@ class Accept(_Question):
     max_open: Count = 256
     bases: Bases = DEFAULT_BASES
     max_periods: Count = 0
-    """Of a standing order, all of whose sets count towards `max_pairs`."""
+    """The most periods of a standing order, all of whose sets count towards `max_pairs`."""
     again: bool = False
     """It only repeats what this client said before it reconnected."""
     lifeline: Lifeline = ""
@@ -166,7 +166,7 @@ class GetReceiver(_Question, omit_defaults=True):
     peer: Name
     receiver: Name
     id: OrderId | None = None
-    """That of an order to come, as a receiver may accept only some IDs."""
+    """The ID of an order to come, as a receiver may accept only some IDs."""
 
 
 class Ack(_Request, omit_defaults=True):
@@ -203,26 +203,27 @@ class Resume(_Request, omit_defaults=True):
     take_over: bool = False
     """The earlier client at this end is gone. A requester becomes the order's holder."""
     deadline: Count | None = None
-    """From a holder, or a new one that knows it. The link may have lost track of the time."""
+    """The order's deadline, if the client knows it. After a power cut, nobody else may."""
     last_seen: Landmark | None = None
-    """Of stored pairs, or once the order is `doubted`. That position may have another pair now."""
+    """The position and ID of the last pair that came, if it was stored or the order `doubted`."""
     settled: Count = 0
+    """As in `ack`."""
     period: Count = 0
-    """Both as in `ack`."""
+    """As in `ack`."""
     if_abandoned: bool = False
     """With `take_over`: only if its holder has let go, or is `gone`."""
     gone: Lifeline = ""
-    """That of a holder which this client knows to be gone."""
+    """The lifeline of a holder that this client knows to be gone."""
     lifeline: Lifeline = ""
-    """This client's, with `take_over` or from a receiver."""
+    """This client's lifeline. It goes with `take_over`, or comes from a receiver."""
     claim: Count = 0
     """A number for the answer to repeat, to tell it from the answer to an earlier `resume`."""
     submitted: Count | None = None
-    """Of an `order` that had no answer. If another request made the order, it is `unknown`."""
+    """As in an `order` that had no answer. If another request made the order, it is `unknown`."""
     watching: bool = False
-    """From a client that was told that another has taken its place."""
+    """This client was told that another has taken its place, and wants only voids and the end."""
     opened: Count = 0
-    """The order's, if known. Another order of this name is then `unknown`."""
+    """The order's `opened`, if known. Another order of this name is then `unknown`."""
 
 
 class LetGo(_Request, omit_defaults=True):
@@ -260,7 +261,7 @@ class Verdict(_Request, omit_defaults=True):
     hurry: bool = False
     """Has no effect."""
     submitted: Count | None = None
-    """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
+    """As in an unacknowledged `order`. If another request made the order, this one is ignored."""
     opened: Count = 0
     """As in `resume`."""
     client: ClientId | None = None
@@ -268,7 +269,7 @@ class Verdict(_Request, omit_defaults=True):
     said_at: Count = 0
     """With `client`: the `now` of that client's own `verdict`."""
     terms: Terms | None = None
-    """Of a ticket that an earlier connection used. They restore its order, if it is in doubt."""
+    """The terms of a ticket that an earlier connection used. They restore an order in doubt."""
     placed: Count = 0
     """With `terms`: the order's `submitted`."""
 
@@ -365,7 +366,7 @@ class Revoke(_Question):
     digests: Annotated[
         list[Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]], Meta(max_length=1024)
     ]
-    """SHA-256 of each."""
+    """The SHA-256 digest of each token, in hex."""
 
 
 class Inspect(_Question, omit_defaults=True):
@@ -411,7 +412,10 @@ class Drain(_Question, omit_defaults=True):
     removals: Annotated[int, Meta(ge=0, le=1 << 30)] = 0
     """With `drains`: the removals of the link that came before, and so do not undo it."""
     until: Literal["closed", "restarted", "moved"] | None = None
-    """A drain of its own, which ends with this connection, this process, or the node's move."""
+    """A separate drain, which ends with this connection, this process, or the node's move.
+
+    The last two pause measured orders too. Ending the plain drain ends all of these.
+    """
     skip_sets: bool = False
     """Standing orders miss their periods in the drain. `pause` implies it."""
 

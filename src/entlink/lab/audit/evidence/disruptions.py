@@ -104,9 +104,11 @@ class Disruptions:
         """When its link was removed, if that failed the order. Its holder may never hear of it."""
         outcomes = story.verdict, *(told for end in story.ends for told in end.outcomes)
         told_at = [told.at for told in outcomes if told and told.reason == "no_such_link"]
-        if not told_at:
-            return FOREVER
-        span = self.clocks.earliest(story.submitted), self.clocks.latest(told_at[0])
+        return self.first_removal(story, told_at[0]) if told_at else FOREVER
+
+    def first_removal(self, story: Story, by: int) -> int:
+        """When its link was first removed, between its submission and that stamp."""
+        span = self.clocks.earliest(story.submitted), self.clocks.latest(by)
         removals = self._on_link(story.link, faults.removes_link).within(*span)
         return min((start for start, _ in removals), default=FOREVER)
 
@@ -350,6 +352,9 @@ class Disruptions:
 
     def has_had(self, link: str, actions: Collection[str]) -> bool:
         return any(fault.action in actions for fault, _ in self._faults_on(link))
+
+    def times_of(self, link: str, actions: Collection[str]) -> Spells:
+        return Spells(spell for fault, spell in self._faults_on(link) if fault.action in actions)
 
     def may_have_forgotten(self, link: str) -> bool:
         """Whether both disks were ever lost, or the only one that a removed peer had left."""

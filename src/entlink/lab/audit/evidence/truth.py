@@ -1,8 +1,8 @@
-"""The simulator's record, packed into columns: under 75 bytes a pair."""
+"""The simulator's record, packed into columns by the pairs' numbers."""
 
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeAlias
 
 from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
@@ -28,8 +28,6 @@ SEQ_BITS = 48
 MAX_DENSE_GAP = 128
 """Columns are arrays while numbers count up from 1. Tickets' numbers jump, and take dicts."""
 Column: TypeAlias = "array[int] | defaultdict[int, int]"
-_COLUMNS = (*[("B", 0)] * 7, ("q", 0), ("q", FOREVER), ("i", 0), ("d", 1))
-"""The type of each, and its value for a pair that was never made."""
 
 
 def pair_id(prefix: str, seq: int) -> str:
@@ -49,7 +47,8 @@ class EpochPairs:
         self.size = 0
         """Every lower number has a place in the columns."""
         self.is_tunable = bool(link.physics.best_fidelity)
-        self._lay_out(lambda code, _blank, _old: array(code), [None] * len(_COLUMNS))
+        self._columns: list[Any] = []
+        self._lay_out(lambda code, _blank, _old: array(code))
 
     def make_room(self, seq: int) -> None:
         if seq < 0 or seq >> SEQ_BITS:
@@ -65,21 +64,29 @@ class EpochPairs:
             return defaultdict(lambda: blank, enumerate(old))
 
         is_dense = seq < 2 * self.size + MAX_DENSE_GAP
-        self._lay_out(lengthened if is_dense else scattered, self._columns)
+        self._lay_out(lengthened if is_dense else scattered)
         self.size = self.size + extra if is_dense else 1 << SEQ_BITS
 
-    def _lay_out(self, make: Callable[[str, int, Any], Any], old: Sequence[Any]) -> None:
-        self._columns = [make(*kind, each) for kind, each in zip(_COLUMNS, old, strict=True)]
-        column: Callable[[], Column] = iter(self._columns).__next__
-        self.modes, self.bells, self.halves_ended = column(), column(), column()
-        self.bases, self.bits = (column(), column()), (column(), column())
-        self.born = column()
+    def _lay_out(self, make: Callable[[str, int, Any], Any]) -> None:
+        """Replace each column by what `make` makes of its type, its blank value and itself."""
+        old, self._columns = iter(self._columns), []
+
+        def column(code: str = "B", blank: int = 0) -> Any:
+            self._columns.append(make(code, blank, next(old, None)))
+            return self._columns[-1]
+
+        self.modes: Column = column()
+        self.bells: Column = column()
+        self.halves_ended: Column = column()
+        self.bases: tuple[Column, Column] = column(), column()
+        self.bits: tuple[Column, Column] = column(), column()
+        self.born: Column = column("q")
         """For a measured pair, when its batch began."""
-        self.discarded = column()
+        self.discarded: Column = column("q", FOREVER)
         """When the service first ended a half."""
-        self.owners = column()
+        self.owners: Column = column("i")
         """The number of the order that reported the pair, or 0."""
-        self.settings: array[float] | defaultdict[int, float] = self._columns[-1]
+        self.settings: array[float] | defaultdict[int, float] = column("d", 1)
 
     def physics(self, seq: int) -> LinkPhysics:
         """As it was for this pair."""

@@ -1,23 +1,23 @@
 """Promise 5: an application that asks for less than its share is served, whatever others do.
 
 An order is *owed* service if it is modest and the link has room for it, where other applications
-count only for what they are entitled to. docs/audit.md gives the rule in full.
+count only for what they are entitled to. docs/audit.md gives the rule.
 """
 
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.history import Application
-from entlink.lab.audit.evidence.links import SECOND, LinkPhysics
+from entlink.lab.audit.evidence.links import SECOND, LinkPhysics, link_between
 from entlink.lab.audit.evidence.needs import Need, need, slow_disks_s
 from entlink.lab.audit.evidence.sharing import Entitlements
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.promises.chances import SIGNIFICANCE, binomial_tail
-from entlink.lab.audit.records import Asked
+from entlink.lab.audit.records import Asked, WindowAsked
 from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 LIGHT = 0.25
@@ -46,11 +46,13 @@ CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
 FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
 """An application floods if, within this span, it gets over its share or asks for this multiple."""
+LIMIT_FACTOR, CLAIM_S, HOARD_MS = 2, 5.0, 500
+"""A link may count work and qubits so many times over. Longer orders and holds claim a part."""
 PROOF_ORDERS = 20
 """Disks alone rule out no terms on which the link has served another application this often."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Claim:
     """An order, with its times in seconds from the run's start."""
 
@@ -72,6 +74,8 @@ class _Claim:
     """Of the modest orders."""
     is_entitled: bool | None = None
     """Whether its application was no flood at that time. It is worked out only if needed."""
+    is_near_limit: bool = False
+    """Whether its application may have reached its `max_share`."""
 
     @property
     def admitted(self) -> bool:
@@ -90,12 +94,16 @@ def check_fairness(
     physics: LinkPhysics,
     rights: Entitlements,
     stories: Sequence[Story],
+    windows: Iterable[WindowAsked],
     disruptions: Disruptions,
     findings: ViolationLog,
 ) -> None:
     """`stories` are all of the link's orders, whatever became of them."""
     claims = [_claim(story, physics, rights, disruptions) for story in stories]
     claims.sort(key=lambda claim: claim.at)
+    if rights.has_limits:
+        here = [each for each in windows if link_between(each.node, each.peer) == link]
+        _mark_near_limits(physics, rights, claims, here)
     answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
     quick_s = answers_s[len(answers_s) // 4] if answers_s else None
     sync_s = disruptions.machines.save_s(link, quick_s)
@@ -131,15 +139,15 @@ def check_fairness(
 
 
 def _met_its_own_bounds(claim: _Claim, rights: Entitlements) -> bool:
-    """Whether it was refused for a window that it named, or a limit that its application has."""
+    """Whether it was refused for a window that it named, or a limit that it may have reached."""
     refusal, terms = claim.story.refusal, claim.story.terms
     if refusal is None or terms is None:
         return False
-    share, duration_ms = rights.tightest_limits(claim.who)
+    _, duration_ms = rights.tightest_limits(claim.who)
     if refusal.cause == "max_duration":
         return max(terms.deadline_ms, terms.hold_ms) > duration_ms
     if refusal.cause == "max_share":
-        return share < 1
+        return claim.is_near_limit
     return refusal.reason == "window_closed" and bool(claim.story.window)
 
 
@@ -191,10 +199,50 @@ class _Backlog:
         self.work_s = 0.0
         self._at = math.inf
 
+    def drain(self, at: float, speed: float) -> None:
+        self.work_s = self.work_s and max(self.work_s - speed * abs(at - self._at), 0)
+        self._at = at
+
     def has_room(self, claim: _Claim, speed: float) -> bool:
         """Whether the order would be done in time there, or at worst be second in line."""
-        self.work_s, self._at = max(self.work_s - speed * abs(claim.at - self._at), 0), claim.at
+        self.drain(claim.at, speed)
         return self.work_s <= max(speed * claim.deadline_s - claim.need.work_s, claim.need.work_s)
+
+
+def _mark_near_limits(
+    link: LinkPhysics,
+    rights: Entitlements,
+    claims: Sequence[_Claim],
+    windows: Sequence[WindowAsked],
+) -> None:
+    """Windows and long orders claim a part. Other work may be a second behind on what is left."""
+
+    def part(claim: _Claim) -> float:
+        terms = claim.story.terms
+        assert terms is not None
+        time = (claim.deadline_s > CLAIM_S) * claim.need.work_s / claim.deadline_s
+        if terms.periods and terms.period_ms:  # A turn has room for a slow set.
+            time = 2 * claim.need.work_s / terms.periods * 1000 / terms.period_ms
+        return max(time, (terms.hold_ms > HOARD_MS) * terms.pairs / link.qubits)
+
+    for who in {claim.who for claim in claims}:
+        if (share := rights.tightest_limits(who)[0]) >= 1:
+            continue
+        booked = {k.terms for k in windows if k.terms and k.window.startswith("/".join((*who, "")))}
+        reserved = [max(k.pairs_per_s / link.pairs_per_s, k.qubits / link.qubits) for k in booked]
+        backlog, lasting = _Backlog(), list[_Claim]()
+        for claim in (each for each in claims if each.who == who):
+            ended = [each for each in lasting if max(each.open_until, each.held[1]) < claim.at]
+            lasting = [each for each in lasting if each not in ended]
+            speed = share / LIMIT_FACTOR - sum([*reserved, *map(part, lasting)])
+            backlog.drain(claim.at, max(speed, 0))
+            for each in ended:  # It may have run ahead of its claim.
+                early_s = max(each.at + each.deadline_s - each.open_until, 0)
+                backlog.work_s += each.need.work_s * early_s / each.deadline_s
+            claim.is_near_limit = max(backlog.work_s, part(claim)) >= speed
+            if claim.admitted and part(claim):
+                lasting.append(claim)
+            backlog.work_s += (claim.admitted and claim.deadline_s <= CLAIM_S) * claim.need.work_s
 
 
 def _owed(

@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+from entlink.lab.audit.evidence.clocks import FOREVER
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.stories import Story, Told
@@ -171,7 +172,8 @@ def _was_sealed_or_stopped(story: Story, by: int, disruptions: Disruptions) -> b
     endings += filter(None, [story.cancelled_at])
     endings += (told.at for end in story.ends for told in end.outcomes if told.state == "failed")
     has_ended = any(disruptions.clocks.elapsed(at, by)[1] >= 0 for at in endings)
-    return has_ended or disruptions.history_lost(story, by)
+    is_removed = disruptions.first_removal(story, by) < FOREVER
+    return has_ended or is_removed or disruptions.history_lost(story, by)
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:

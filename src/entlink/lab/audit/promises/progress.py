@@ -136,9 +136,11 @@ class ProgressChecker:
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
 
     def _has_stopped(self, story: Story, answer: Told) -> bool:
-        """Two lost disks stop an order, even if nobody can tell its outcome."""
+        """Two lost disks or a removal stop an order, even if nobody can tell its outcome."""
         if answer.state == "unconfirmed" and answer.reason == "history_lost":
             return self._disruptions.history_lost(story, answer.at)
+        if answer.state == "unconfirmed":
+            return self._disruptions.first_removal(story, answer.at) < FOREVER
         return answer.state in ("failed", "fulfilled")
 
     def _orphaned_at(self, story: Story) -> int:

@@ -25,6 +25,7 @@ _CAUSES = {
     "too_few_qubits": ("recalibrate",),
     "hopeless": ("recalibrate",),
 }
+_SPELLS = {"hopeless": ("dim",), "link_dark": ("dark",)}
 _SHIFTS = ("skew",)
 _FOREVER = 1 << 62
 
@@ -93,7 +94,7 @@ def _life(
             findings.violation(Kind.WINDOW_REVIVED, "it held after it had ended", name)
         elif each.state == "ended":
             is_due = each.reason == "cancelled" and cancelled_at < each.t
-            if not (is_due or disruptions.has_had(link, _CAUSES.get(each.reason or "", ()))):
+            if not (is_due or _may_end(link, each.reason or "", each.terms, disruptions)):
                 findings.violation(Kind.WINDOW_LOST, f"it ended as {each.reason} in vain", name)
     if had and was_refused:
         findings.violation(Kind.WINDOW_REVIVED, "it exists, although it was refused", name)
@@ -101,9 +102,20 @@ def _life(
         findings.violation(Kind.WRONG_TERMS, "its terms have changed", name)
     if had and (terms := had[0].terms):
         last_seen = max([each.asked for each in had if each.state == "reserved"], default=since)
-        may_end = disruptions.has_had(link, [a for actions in _CAUSES.values() for a in actions])
+        may_end = any(_may_end(link, why, terms, disruptions) for why in _CAUSES | _SPELLS)
         sure_until = min(cancelled_at, last_seen if may_end else _FOREVER)
         yield _Life(name, terms, since, terms.starts, terms.ends, sure_until, ended_by)
+
+
+def _may_end(link: str, reason: str, terms: Booked | None, disruptions: Disruptions) -> bool:
+    """An open window outlasts a tenth of its length. A link is slow to see that a spell is over."""
+    if terms and disruptions.has_had(link, _SPELLS.get(reason, ())):
+        patience_ns = min(max((terms.ends - terms.starts) // 10, 10 * SECOND), 3600 * SECOND)
+        is_shifted = disruptions.has_had(link, _SHIFTS)
+        span = (-_FOREVER, _FOREVER) if is_shifted else (terms.starts, terms.ends)
+        if disruptions.times_of(link, ("dim", "dark")).length_within(*span) >= patience_ns / 2:
+            return True
+    return disruptions.has_had(link, _CAUSES.get(reason, ()))
 
 
 def _check_room(

@@ -102,7 +102,7 @@ def prepare(
         node_hosts=node_hosts(network),
         station_hosts=station_hosts(network),
         application_hosts={
-            name: node.standby if node.host in expendable else node.host
+            name: next((host for host in node.hosts if host not in expendable), node.host)
             for name, node in network.nodes.items()
         },
     )

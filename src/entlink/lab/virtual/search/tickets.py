@@ -100,7 +100,10 @@ def wrong_bills(
     """A ticket is in doubt if that is the last that its own node has said of it.
 
     On the links that have `lost_disks` at both ends, the store may have an order that they lack.
+    Old disks may also have taken an order before it came into doubt. Its time is then `presumed`,
+    and the doubt's gap comes later.
     """
+    forgotten = set[str]()
     placed, acknowledged, in_doubt = dict[str, records.Submitted](), set[str](), dict[str, bool]()
     for record in history:
         if isinstance(record, records.Submitted):
@@ -109,6 +112,8 @@ def wrong_bills(
             acknowledged.add(record.order)
         elif isinstance(record, records.LookedUp) and record.node == origin_of(record.order):
             in_doubt[record.order] = record.reason == IN_DOUBT
+            if record.state == "unknown" and record.order in acknowledged:
+                forgotten.add(record.order)
     for row in (row for row in found.orders if TICKET_ID.fullmatch(row.order)):
         if row.order not in placed:
             yield "unused_ticket_billed", str(row)
@@ -118,5 +123,10 @@ def wrong_bills(
         known = found.links.get(link_name(order.node, order.peer))
         at_s = (WALL_CLOCK_NS + order.t) / SECOND
         until_s = at_s + order.terms.deadline_ms / 1000
-        if has_true_times and known and not any(a <= until_s and at_s < b for a, b in known.gaps):
+        if not (has_true_times and known):
+            continue
+        named = [(a, b) for a, b in known.gaps if at_s < b]
+        if named and known.link in lost_disks and order.order in forgotten:
+            named += known.presumed
+        if not any(a <= until_s and at_s < b for a, b in named):
             yield "unnamed_gap", f"{order.order} is in doubt, in {known}"

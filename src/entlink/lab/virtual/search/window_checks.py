@@ -8,10 +8,10 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.case import Case, CaseWindow
 from entlink.lab.virtual.search.checks import PROBE_TERMS, Failure
 from entlink.lab.virtual.search.records import clocks_jump
-from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.lab.virtual.search.windows import ARRAY
 from entlink.lab.virtual.windows import Secretary
 from entlink.model.names import link_name
+from entlink.model.windows import news_among
 from entlink.wire import client_messages as wire
 from entlink.wire import queries
 
@@ -52,9 +52,7 @@ class WindowChecks:
             here, there = ({*k.windows} if isinstance(k, wire.Windows) else None for k in lists)
             if here is None or here != there:
                 yield Failure("windows_differ", f"{link}: {lists}")
-            elif here != {w for _, w in kept.rows} and not both_disks_lost(
-                self._case.strikes, link
-            ):
+            elif here != {*news_among((w for _, w in kept.rows), {})}:
                 yield Failure("wrong_window_row", f"{link}: {kept.rows} and not {here}")
 
 

@@ -4,9 +4,12 @@ from random import Random
 
 from msgspec.structs import replace
 
+from entlink.lab.virtual.injector import ON_TIME
 from entlink.lab.virtual.player import Habits
-from entlink.lab.virtual.search.case import Case, CaseWindow
+from entlink.lab.virtual.search.case import Case, CaseWindow, Strike
+from entlink.lab.virtual.search.moves import outlasting
 from entlink.lab.virtual.search.strikes import log_uniform
+from entlink.runtime.faults import Fault
 
 ARRAY = "array"
 _DAY_S = 86_400
@@ -34,4 +37,18 @@ def with_windows(rng: Random, case: Case) -> Case:
         windows.append(CaseWindow(at_s, f"w{number}", node, peer, *terms, from_s, until_s, steps))
     ends = (end for link in case.links for end in (link.a, link.b))
     habits = case.habits | {f"{end}/{ARRAY}": Habits(retries=False) for end in ends}
-    return replace(case, windows=tuple(windows), habits=habits)
+    case = replace(case, windows=tuple(windows), habits=habits)
+    repeats_ids = any(m.verb == "repeat" for each in case.requests for m in each.meddling)
+    return case if repeats_ids or rng.random() < 0.7 else _with_both_disks_lost(rng, case)
+
+
+def _with_both_disks_lost(rng: Random, case: Case) -> Case:
+    """That happens soon after a request, so only a store has its outcome. IDs are forgotten."""
+    window = rng.choice(case.windows)
+    at_s = round(rng.choice(window.steps)[0] + log_uniform(rng, 0.005, 3), 4)
+    strikes = [
+        Strike(Fault(at_s, action, end, 0.05, at_s * rng.random() * (action != "wipe")), ON_TIME)
+        for end in (window.node, window.peer)
+        for action in [rng.choice(("wipe", "rollback"))]
+    ]
+    return outlasting(case, [*case.strikes, *strikes])

@@ -1,0 +1,62 @@
+"""Cases of the seed search that still fail. Each is played with other luck until it does."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.virtual.search.sweep import case_of
+from entlink.lab.virtual.search.trial import run_case
+
+pytestmark = [pytest.mark.timeout(0), pytest.mark.xfail(raises=AssertionError, strict=True)]
+
+
+def assert_never(kind, draw, seed, split=False):
+    case = case_of(seed, draw, split)
+    for life in seed, *range(1000):
+        assert kind not in {each.kind for each in run_case(replace(case, seed=life)).failures}, life
+
+
+def test_both_ends_know_an_order_that_one_of_two_pasts_has():
+    assert_never("archives_differ", "waits", 1200010029, split=True)
+
+
+def test_an_emptied_store_gives_no_short_bill_as_complete():
+    assert_never("wrong_usage", "moves", 1000067267, split=True)
+
+
+def test_an_order_that_a_removed_link_refused_is_never_unconfirmed():
+    assert_never("needless_unconfirmed", "overdue", 1000026671)
+
+
+def test_a_client_that_sends_its_order_again_to_old_disks_learns_its_outcome():
+    assert_never("no_outcome", "mixed", 1000065291)
+
+
+def test_links_serve_soon_after_a_reload_during_a_cut():
+    assert_never("slow_recovery", "waits", 1000055043, split=True)
+
+
+def test_a_late_reader_on_the_only_qubit_fails_no_orders_of_others():
+    assert_never("chances_overstated", "lanes", 910015746, split=True)
+
+
+def test_an_unreleased_only_qubit_costs_a_standing_order_no_more_periods_than_stated():
+    assert_never("share_overstated", "archives", 1000007276)
+
+
+def test_orders_that_a_drained_node_holds_up_are_excused():
+    assert_never("chances_overstated", "waits", 1200010019, split=True)
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        ("contradiction", "windows", 1000030097, True),
+        ("look_up_unanswered", "moves", 1000006927),
+        ("share_denied", "windows", 1300007051),
+        ("wrong_row", "windows", 1000040103, True),
+        ("wrong_usage", "forgetful", 1000006141),
+    ],
+    ids=str,
+)
+def test_the_search_raises_no_alarm_for_what_the_limits_allow(failure):
+    assert_never(*failure)
