@@ -49,6 +49,8 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [How the nodes feed and consult the record store](shipping-records.md)
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
+- [Proof for the running hour](proof-of-the-running-hour.md)
+- [Windows that last, and windows that end](lasting-windows.md)
 - [What the record store and the fixes cost](cost-of-the-record-store.md)
 - [The figures after windows and the work on CPU time](figures-with-windows.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -92,6 +94,8 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [Judging an order cheaply](cheap-judging.md)
 - [What admission costs, and what is left](plain-orders.md)
 - [Chances when the host withholds CPU time](withheld-time.md)
+- [A full machine on a real disk](busy-disk.md)
+- [Why `fleeting`, `bright` and check 5.5 fell short](floors-traced.md)
 - [How long a set takes to gather](gathering-times.md)
 - [Rules for tunable links](tunable-links.md)
 - [Planning from the virtual cluster](planning.md)
@@ -111,6 +115,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [What a node's process costs around its core](host-cost.md)
 - [The nodes' CPU time for a stored order](node-cost.md)
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
+- [Syncs that wake nobody on a full machine](quiet-syncs.md)
 - [A lean turn](lean-turn.md)
 - [The hand-over's path, and a station's wake-ups](hand-over-path.md)
 - [What a key stream costs on a slow link](key-streams.md)
@@ -137,6 +142,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [What cheaper orders have gained so far](gains-against-0.3.0.md)
 - [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
 - [Every run behind the figures of 0.4.0](figures-of-0.4.0.md)
+- [Every run behind the figures of 0.6.0](figures-of-0.6.0.md)
 
 ## Programs on stored pairs
 
@@ -156,18 +162,21 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The region on separate machines](region.md)
 - [The checks of 0.3.0](last-checks.md)
 - [The seeds of 0.4.0](seeds-of-0.4.0.md)
+- [The seeds of 0.6.0](seeds-of-0.6.0.md)
 - [Checking the upgrade to 0.4.0](upgrading-to-0.4.0.md)
 - [Leads that are not settled](leads.md)
 - [Five leads about removed links](leads-of-removed-links.md)
 - [Trying to break the outcomes and voids of 0.4.0](checks-of-outcomes.md)
 - [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
 - [The independent check of 0.4.0](checks-of-0.4.0.md)
+- [The independent check of 0.6.0](checks-of-0.6.0.md)
 - [The suite's time, and two cores](suite-time.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
 - [What the search finds once a fix is taken out](reach-of-the-search.md)
 - [Restoring the tests that gave way before 0.4.0](checks-restored.md)
 - [The audit's excuses need evidence from outside the service](evidence-for-excuses.md)
 - [The scripts of earlier bugs, on 0.4.0](bug-scripts-of-0.4.0.md)
+- [Taking over from 0.5.0, and the scripts of earlier bugs](upgrade-from-0.5.0.md)
 - [Checks of lost hosts, with cuts and drains](checks-of-lost-hosts.md)
 - [Checks of usage, two histories and planned work](checks-of-usage-and-upkeep.md)
 - [Seven leads about receivers](leads-about-receivers.md)

@@ -558,3 +558,21 @@ The other changes were only read. They lower budgets, follow a renamed function 
 | `hosts` 7300147, and `lifecycle` 500052 at 73e74bc1 | An end that was once empty, or could not read its archive, says for good that it missed orders. Its peer's later loss turns an old restart into a gap. | It errs on the safe side, and is a known issue. |
 | `hosts` 7301035, split | A worker read a dead recorder's greeting after its successor's, and dropped the live connection. | The recorder dials again, so this is a known issue. |
 | `moves` 7340040 | A returning disk reports that it has dropped expired orders, and that instant falls in the time which its peer's restart left unmarked. | It errs on the safe side, and is a known issue. It fails in 14 lives of 30, as it did at 55c7cffb. |
+
+## The last changes for 0.6.0
+
+A reader who had written none of these changes planted faults for each.
+
+| Change | Verdict | The planted fault | Caught by |
+|---|---|---|---|
+| The search accepts `presumed` for a ticket that old disks took before its doubt. | It is as strict as the contract allows, which asks that the time be named. | A store calls every gap `presumed`, or names no `presumed` time. | The excused seed catches both. Two of 40 fresh `tickets` seeds catch the first. |
+| The audit accepts an early `unconfirmed` after a link's removal. | It is as strict, as it still needs an heir, disks that may be old, and a removal in the order's life. | A removal at any time counts. | The tests of this excuse and of the next. |
+| That answer also ends the watch for a standstill. | It is as strict, but had no test. It now has one, in which a standstill before the removal is still found. | Any `unconfirmed` ends the watch. | Two cases. |
+| The drill's full disk takes no write once the cause is logged. | It is as strict. A disk on which a checkpoint fits is not full. | A node names its full disk `link_down`. | `full-follower`, at both ends. |
+| The drills send SIGHUP only to parts that have a handler. | It is looser, and accepted. A part with no handler used to die, and now shows only where a drill needs its reload. | No part handles SIGHUP. | `renewal`, twice. |
+
+### The fixes after the freeze
+
+- **The refusal of measured orders that are read late also refuses sound ones.** With orders of 500 ms every 30 ms and a steady delay of 60 to 200 ms, it refused 143 to 148 of 150. Without the rule all were fulfilled. A client on another clock recovered after about 25 s, and one on the node's clock did not within a minute. This is a known issue.
+- **That refusal contradicted no admission** in 320 seeds of eight draws, half with hubs, in which it was forced on every resent or late order that reached it. There were 55 and 13 of those.
+- **A client's cursor can now list as lost the pairs of a failed order that an earlier client saved.** A node ignores losses before its own cursor, so no bill changes. This and the other three fixes were only read, and showed no fault.

@@ -56,3 +56,27 @@ Getting below 2 s needs a file in pieces on disk too, and a simulator for each h
 `status` needs about 8 ms of CPU for each running node, and half of that is a TLS handshake with P-384, which this machine's OpenSSL prefers. With 768 nodes on its own eight cores it took 3.0 to 3.6 s. We could not start 3,000 on those cores.
 
 At 30,000 nodes the file would pass the 32 MiB that a host's shared memory takes. A network with etcd also gives each part a port of its own, which ends at about 55,000.
+
+## A second look, after the country
+
+**`status`** had taken 10 s on the idle country. Two processes stood in for 3,000 nodes on 57 hosts, and answered `inspect` over TLS, on the same four cores as the command. Under 1% of their time was withheld.
+The command needs 22 s of CPU, or 7.3 ms a node, in as many processes as it has cores. The handshake is 4.2 ms of that, a TLS context 0.7, and the knocks about 0.5. Only 0.9 s is not shared out.
+
+| Version | The whole command | Its round of the nodes | Running nodes that it called silent or down |
+|---|---|---|---|
+| Before | 10.9, 12.1 and, beside other work, 13.5 s | | 0, 0 and 17. On one core under a profiler, all. |
+| Knocks take turns | 10.1, 10.1 and 10.6 s | | 0, 2,171 and 1,540 |
+| A slow turn also makes room for one other, and not for two | | 7.9 to 10.7 s | 0 in five runs. With four busy loops on those cores, 660. |
+
+So the find was a wrong answer, and not time. Each slow answer had let two more nodes be asked, which slowed the rest until they timed out. Two tries that grew only while no answer came, measured beside a test suite,
+still called 1,400 and 1,700 nodes silent. The price is that a process now gets through only 40 paused nodes a second. With all nodes down, the command takes 3.2 s, as before.
+
+It still misses 5 s on four cores. P-256 would save about half, but the choice of curve [stays with the machine](bugs/tls-crowd-barely-reconnects.md). The real mend is for each host to gather its own nodes' reports,
+which leaves 57 handshakes. That needs a TCP port on every host, and was not built.
+
+**`usage`** took 6.2 s for the running hour of 9,000 links with 400,000 orders and 100,000 rows, from SQLite alone. A third is the database's grouping, and the rest is Python's work for each group.
+The running hour is summed from its rows at each question, so the time grows with its orders. We did not reproduce the country's 32 s on PostgreSQL, and changed nothing. Sums that are kept up during the hour would be the mend.
+
+**Edits** at 10,000 nodes now check only the entries that have changed, which takes 60 ms and not 183, and settle the standbys in 56 ms and not 77. In one run each, with two hosts running, the four edits went from 2.7, 3.7, 3.5 and 2.8 s
+to 2.6, 3.4, 2.6 and 2.3 s. That is within the noise, and still over 2 s. What is left is spread thinly: two parses of 81 ms, two encodings of 104, six walks over the links of 22, and 0.7 to 1 s for the hosts to take the version on.
+A take-over's own rules take 12 ms or less each, so only a version that is a small change on top of another would speed it up.

@@ -55,4 +55,4 @@ The host withheld much CPU time during the last two of those. So all four ran ag
 | `pulse`, its worst kind | 99.6 | 99.4 | 99 |
 | `exchange` | 99.99, 100 | 100, 100 | 98 |
 
-**`fleeting` has probably got worse,** and we have not traced that. The allowance for [withheld time](withheld-time.md) is the first suspect. `bright` misses on the same seeds before and after.
+**`fleeting` had got worse,** and `bright` misses on the same seeds before and after. [Both were traced later](floors-traced.md).

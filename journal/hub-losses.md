@@ -4,7 +4,7 @@
 
 Four targets were missed: `pulse`, `bright`, `exchange` under faults, and `exchange` with the hub held to one process. We counted the reasons for the lost orders, and traced the hubs.
 Unless they say otherwise, the figures are single runs on a virtual machine of 32 cores. *Withheld* is the time that its cores waited for their host.
-[docs/hubs.md](../docs/hubs.md#figures) has the figures with all of these changes.
+[The last section](#figures-with-all-these-changes) has the figures with all of these changes.
 
 ## A wrong guess
 
@@ -72,3 +72,23 @@ A margin of a third of the life failed four times as many orders as the old one 
 
 No margin meets the targets on such a host. The pairs last 45 ms, and a set needs about 30 ms of that to gather. With 15% of the wake-ups stalled, the audit still reported violations in three seeds of four, and about four times as many orders failed as was stated.
 Pooling the failures of a node's links would make the chances true sooner, but would keep no more orders. It was not built.
+
+## Figures with all these changes
+
+These are runs of 6 to 20 s on a virtual machine of 32 cores, with one figure for each seed. `python -m benchmarks.hubs RUN --seed N` makes such a run.
+The [scenario](../docs/scenarios.md) `exchange` offers a hub 2,000 orders a second, on 256 links and from about 780 clients at the hub. *Kept* is the share of acknowledged orders that were fulfilled.
+[Performance](../docs/performance.md#the-scenarios) has the figures of plain `exchange`, and of the bursts of `pulse`.
+
+| Run | What happens | Result |
+|---|---|---|
+| `exchange --workers 1` | The hub is one process. | It fulfils 542 and 544 orders a second, and keeps over 99.9%. |
+| `faults` | The hub of `exchange` is killed, wiped and paused for 0.5 s each, and its disk is slow for 2 s. | It fulfils 96.1, 96.2 and 96.3% of the orders outside the outages, counting the recoveries. |
+| | | It fulfils 95% again 0.4 to 0.5 s after the kill, 0.5 to 0.8 s after the wipe, and within 0.1 s of the pause's end. |
+| `jump` | The load doubles, to that of `exchange`. | It fulfils 99.9% in each of three runs, and at least 99% in every second. |
+| `keys` † | 48 fast links have key orders, and short measured orders beside them. | They make 1.15 and 1.18 million pairs a second, and 97.5 and 100% of the short orders meet their 300 ms. |
+
+† The machine's host withheld several cores during these runs.
+
+- **A hub needs dedicated cores.** The machine's host withheld little CPU time from the other runs. When it withheld a fifth to a half of a core, `faults` fulfilled 92 to 94%, and `pulse` kept 94%.
+  When it withheld several cores, `jump` fulfilled 53 and 61%, and with over seven, `exchange` fulfilled 11%.
+- **The archives held only seconds of orders.** A killed worker [starts later](../docs/storage.md) if it has archived more. An emptied hub serves before it copies its peers' archives, but a long copy was not measured at this load.

@@ -112,7 +112,7 @@ Those runs at load 10 refused sets for [stalls](withheld-time.md), which 7a215b5
 | 0.5.0 | 1,825, 98.9%, little; 388, 96.3%, much |
 
 The hosts were noisy, but the divided CPUs kept more. So a machine whose disk is busy is divided as before. We did not run that last commit on 32 cores.
-The simulator and the load generators write their records to the same disk, and ran 12 and 19 ms late at p99 in the calmest run. That may be the cause, and we did not trace it.
+The simulator and the load generators write their records to the same disk, and ran 12 and 19 ms late at p99 in the calmest run. We took that for the cause, and [it is not](busy-disk.md).
 
 ## What was not kept
 

@@ -111,3 +111,39 @@ the rate on a warm memory in the worst of 300 runs.
 Two details mattered. The expected count must follow the free qubits exactly: interpolating within
 a gap made a long hold look like dimness. And one test must be against the calibration itself, or an
 estimate of 0.9 never returns to 1.
+
+A tunable link that serves at a low setting makes fewer pairs, and takes that much longer to notice. The rate of an idle link is not measured while it is as calibrated, so it has no false alarms.
+
+## How the simulator keeps time
+
+It works out nothing until something depends on it, and looks ahead only to know when to wake.
+
+- **A memory that was left alone** is played success by success when it is next needed. If the trace
+  of its start has faded by e⁶, or about 4,000 successes have passed, it is drawn from its stationary
+  state instead: the count of Engset's loss system, with uniform ages.
+- **Measured streams of several settings** each have their own fidelity and share of the pairs. Their
+  successes come at the mean of their rates.
+- **A command** takes effect when the kernel received it, however late the process reads it. The
+  kernel's stamp is corrected for slews and jumps of the wall clock. A jump that is shorter than the
+  command's wait can make it count late by that much.
+- **A herald** is worked out up to 0.8 ms ahead and sent at its time. A process that wakes later than
+  that binds the pairs late, as a slow station would.
+
+The same inputs at the same times give the same pairs, however often the simulator is woken.
+
+## What an order costs in 0.5.0
+
+`python -m benchmarks.midpoint_cost` counts the work for each admitted order, on a virtual link of 20
+qubits and 200 pairs a second, with CPython 3.11. A real process takes some datagrams together, and
+its links share the rate meter's wake-ups.
+
+| Order | Turns | Writes of the truth | Bytecodes |
+|---|---|---|---|
+| A set of 8 | 7.4 | 1.6 | 5,500 |
+| A set of 8, under overload | 7.5 | 1.8 | 5,800 |
+| A single pair | 6.5 | 1.2 | 3,900 |
+| 8 one by one | 9.0 | 1.6 | 6,400 |
+| 100 measured | 16.5 | 1.0 | 20,000 |
+
+At 200,000 pairs a second, a measured pair takes 0.2 µs of CPU in one stream and 0.8 µs in eight, on a
+virtual machine.

@@ -50,3 +50,28 @@ loaded runs:
   scrape in 15 s that is 2% of a core of the dashboard, and no node imports it.
 - **Waits.** Interpolating in a bucket gave a p99 of 497 ms for waits of 201 ms. Each link's sum of waits
   bounds its longest from below, and the estimate is capped at that.
+
+## The cost of the finished dashboard
+
+Most of a poll's cost to an idle network is the question to each link's station.
+
+From `python -m benchmarks.monitor_cost`, on an idle metro of 400 nodes and 1,200 links, on a shared
+32-core AMD EPYC virtual machine at a load average of 50 to 85, on three of its cores:
+
+| | Added to the service | The dashboard itself |
+|---|---|---|
+| Default interval, 4 s | up to 0.13 cores | 0.08 cores, 39 MB |
+| `--interval 1` | 0.6 to 0.75 cores | 0.16 cores, 41 MB |
+| A scrape of `/metrics`, 1.5 MB | none | 0.24 to 0.38 s of CPU |
+| An open page, each second | two polls, if a link is open | 3 ms of CPU |
+
+`entlink status` shares a large network among up to 16 processes, as its TLS handshakes take most of its time. With 3,000 nodes that are all down, it takes 3 s on 8 cores.
+A node that does not answer adds up to `--timeout`. `python -m benchmarks.control_plane` times this, the page and the edits at any size.
+
+## The Grafana dashboard
+
+- **Tables, and not charts, of the worst links.** `topk` in a chart chooses anew at each step, so with thousands of links it draws hundreds of lines. An instant query gives exactly k rows.
+- **The first refusals of a kind.** Their series appears with a value above 0, so `increase` misses a lone burst altogether. Exporting zeros for every link, application, reason and cause would multiply the scrape.
+  The queries add a new series' first value instead. That alone counted all old refusals again when a silent node came back, so a series is new only if its link's end was reported a window earlier.
+- **A variable for the window.** Grafana's own interval assumes a scrape every 15 s unless the data source says otherwise, and the added first values must be divided by a number of seconds.
+- **Built in Python,** since four panels share that query. No Grafana was at hand, so it uses only long-standing kinds of panel and variable.

@@ -66,7 +66,7 @@ It took 17.0 wake-ups against 20.5. These are three runs in turn on 32 quiet cor
 **The work moves, and little of it goes.** A release that also ends a sync took about 80 µs longer. The last order's `Synced` now arrives just ahead of the next order, and delayed its answer by about 0.2 ms.
 
 It stayed out. A receiver would hear its outcome seconds late, unless its client said that it can wait, and look-ups, a closing client and a drain would each have to hurry it. That brings back the patient clients that were removed with the resting verdicts.
-**But a full machine gained a tenth, so it is worth building for that case alone.** We also ran it with only the quiet syncs, and with only the last `Synced` riding too. Three shared cores were too noisy to tell those apart.
+**But a full machine gained a tenth, so it seemed worth building for that case alone.** [With a bound, it gained too little](quiet-syncs.md). We also ran it with only the quiet syncs, and with only the last `Synced` riding too. Three shared cores were too noisy to tell those apart.
 
 ## What else lost
 

@@ -2,7 +2,7 @@
 
 `entlink plan` replays orders on a virtual cluster, at about 3 ms of CPU an order. The policy's formulas give one
 order's chance in a given queue, and not how often that queue arises, so using them alone would have needed a second
-model. [docs/planning.md](../docs/planning.md) compares the result with real runs.
+model. [The last section](#against-real-runs) compares the result with real runs.
 
 ## The delays
 
@@ -26,3 +26,18 @@ time on computing that a virtual one does not.
 
 A wrong guess was that a link is best measured on itself. One whose pairs last 3 ms refuses orders in its slow spells, so
 those that it fulfils are a biased sample.
+
+## Against real runs
+
+The percentage of orders fulfilled, on one link with its orders at random times. The real figures are from three runs
+of `entlink bench`, with all processes on one core of a busy virtual machine. Every hold is 5 ms. The last column takes its delays from each of
+those runs in turn.
+
+| Link and traffic | Real | `plan` | `--virtual` | `--virtual --ideal` | `plan --delays` |
+|---|---|---|---|---|---|
+| The manual's example, for 60 s | 90.8, 85.4, 88.3 | 89.4 | 89.5 | 94.7 | 88.2, 85.9, 86.5 |
+| The same with 24 qubits | 99.4, 99.1, 99.1 | 99.4 | 99.1 | 99.6 | 99.4, 99.5, 99.2 |
+| 4 qubits, 4,000 pairs a second; 200 orders a second for 4 together within 20 ms, for 12 s | 22, 26, 27 | 43 | 44 | 56 | 38, 30, 33 |
+| 8 qubits, 1,600 pairs a second that last 3 ms; 60 orders a second for 2 together within 30 ms, for 25 s | 1, 3, 1 | 0 | 0 | 100 | none, 0, none |
+
+In the last two rows, the real links refused most orders for being slow. Two of those runs fulfilled too few to give any delays.

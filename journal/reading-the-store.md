@@ -48,3 +48,15 @@ The plan was to delete the nodes' own lists of refusals. They stay, because `ins
 ## Broken promises
 
 The page and the alert each derived broken promises from all failures. A paused node reads orders after their deadline and counts them as failed, although it never admitted them. The node now counts `broken` itself, where it knows that the order was admitted.
+
+## How long a question takes
+
+These times are for an SQLite store of 1,200 links with a million orders in a week, a fifth of them in the running hour, on three cores of a busy AMD EPYC. On a small store each command takes about 0.45 s.
+
+| Question | Time |
+|---|---|
+| `orders`, or the same for one link or one `NODE/APP` | 0.6 to 0.8 s |
+| `orders --json` or `--csv` of every row, or a feed from the start | 30 to 55 s |
+| `levels` of one link or one `NODE/APP` | 0.5 to 0.6 s, or under 0.1 s on the dashboard |
+| `levels --last week` of all 2,400 applications | 5.5 s |
+| `refusals` | 3 s |

@@ -150,3 +150,16 @@ So one lock cannot give more than about 65,000 orders a second, even if only the
 
 To go further, rows must be written outside the lock, which we have not tried. A lock for each link would not help, as any two recorders' batches share some link.
 Writers would have to lock single names, and reserve their numbers in a short turn. The feed would then stop before the oldest number that is not committed, and a span would have to wait for the rows that it vouches for.
+
+## The finished store
+
+On three busy cores, `python -m benchmarks.records DIR` gave these figures, without the cost of sockets. An order takes about 720 bytes of a file, so 500 orders a second fill 31 GB a day.
+
+| | SQLite | PostgreSQL, whose server shares the cores |
+|---|---|---|
+| Orders a second | 12,000 to 17,000 | 20,600 to 29,000 with three recorders, in three runs of 400,000 orders on an idle machine of 32 cores. More recorders add nothing, as they take turns to write |
+| A past month's totals for 14,400 pairs of applications | 0.6 to 0.8 s | 0.8 to 1.4 s |
+| A running hour of 800,000 orders adds | 2.1 to 2.3 s | 3.5 to 5.3 s |
+| Two twins at 500 orders a second | 0.19 cores, and 15 MB of writes a second | |
+
+On an idle machine of 32 cores, the two recorders take [about 2.5% of the metro's CPU](figures-with-tickets.md), sockets included.

@@ -377,3 +377,16 @@ A run of 100 minutes at 21d27301 (seed 9703, 180,716 orders, no violation) gave 
 A run of 130 minutes at f5ec66ef (seed 9801, 233,664 orders) gave 1.04 for the nodes and 1.08 for the stations, against the limit of 1. Other work kept that machine full, and one failure was told 32 ms late, which we have not traced.
 A run of 125 minutes at e2385ff2 (seed 9901, 225,205 orders, no violation) gave the nodes 17.6, 2.9 and -2.9 in its thirds. The test calls that unclear, since other programs shared the machine.
 A quiet machine may pass the test. We had none for so long.
+
+## Release 0.6.0
+
+9cfd826e ran `tidewater --scale 0.4 --seconds 1800 --seed 9901` with `--retention 60`, on four cores of a busy machine. It had 160 nodes, 359,897 orders and no violation. It fulfilled 97.65% of the possible stored orders, and kept 99.59%.
+
+| kB a node a minute | First third | Second | Last |
+|---|---|---|---|
+| Nodes' memory | 43.8 | 13.5 | **19.6** |
+| Stations' memory | 3.2 | 1.3 | 0.95 |
+| Nodes' disks | 8.7 | 0.7 | 0.4 |
+
+**The nodes' memory had not levelled off after 30 minutes, so the soak's test fails.** A node grew from 13.6 to 14.4 MB. Other work slowed the cores from minute 24, but the calm minutes rose by about 10 kB too, which is more than the table above has from minute 30 on.
+`python -m benchmarks.growth` found nothing that grows without a bound in 3.3 virtual hours. That suggests the heap's peak again, but only a longer run can show it.

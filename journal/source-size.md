@@ -103,3 +103,8 @@ leaves about 73,600 before anything new is added. That breaks programs of 0.5.0.
 
 Two steps would only change the count. NetQASM and qlink could be a distribution of their own (2,587). The lab's seven files in `cli/` (542) and the
 simulated disk `storage/memory.py` (253) could move into `lab/`. Neither leaves less to maintain.
+
+## Release 0.6.0
+
+The source has about 84,900 lines. Tickets, windows, limits, waiting and the control plane came after the count above, and no feature was given up.
+So the limit is missed by 10,900 lines, which is more than all the removals on this page would save.

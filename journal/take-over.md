@@ -88,3 +88,44 @@ Eight earlier faults, before the knocks were paced and on a machine that was sho
 | `entlink search --draw hosts` | None of 9,600 seeds failed. In the first 600, nodes returned 48 times, and a link needed the operator 3 times. |
 
 It has not run on separate machines, or under systemd. The upgrade has switched only between two installations of the same code.
+
+## A host and its standby together
+
+**The problem.** In [the country](country.md), two of 57 hosts were destroyed, and two nodes stayed down, as each had its standby on the other. A host that lacks a part's secrets cannot run it,
+and etcd holds none. So the only choice is which hosts get them beforehand. This table is for 3,000 nodes on 57 hosts, with 100 random draws of the lost hosts.
+
+| Standbys for each part | Most parts whose secrets one host has | Nodes left down by two hosts | By 19 at random: mean, worst | By 19 whose names sort together, at worst |
+|---|---|---|---|---|
+| 1 | 111 | 1.8, and some in 99 draws | 321, 327 | 325 |
+| **2** | 166 | 0 | 99, 118 | 0 |
+| 3 | 221 | 0 | 29, 50 | 0 |
+| 4 | 276 | 0 | 8, 22 | 0 |
+| 6 | 386 | 0 | 0.5, 5 | 0 |
+
+Any third of 57 hosts needs 19 standbys, and each host would then hold a third of all secrets. So the default is two, and `--survive` gives more. A third that really fails together is
+more likely a subnet or a zone, so the second standby is at least a third of the sorted hosts away. With it, `export --all` of 10,000 nodes took 27 and 30 s, where it had taken 22 to 29.
+
+| Question | Chosen | Rejected, on paper unless it says otherwise |
+|---|---|---|
+| Which standby gets the part? | The first that runs, by the same majority or lapse that calls a host lost. | The first that is fit. A report that lags by a moment would send a part where a client of 0.5.0 cannot follow. |
+| Who stands second behind a single spare? | A working host. | Nobody, which keeps the secrets tighter, but any two hosts include the spare. |
+| Do an upgraded network's parts get a second? | Only on the operator's word. A new part gets as many as the others. | At the next edit, which would replace every certificate and credential unasked. |
+| Could hosts form groups of three? | No. | A random third then spares all groups only about half of the time, and one survivor would get two hosts' parts. |
+
+Safety needed nothing new, as [the model](moves_model.py) already lets any move happen at any step. Its `Succession` checks the choice in 5,500 cases, and finds a hole without each of three rules.
+One is new: a standby that dies between its report and the version gets the part, which then rested there for a minute. Now it rests only on a host that has reported that version.
+Hosts also probe the spares now, or a lost one would count as running until its lease lapsed.
+
+The model's first draft demanded that the standby itself has missed the host for 0.7 s, and failed. Any standby may write the version for all. So if one has long been cut off from a host, a shorter pause of that host moves all its parts. That was so before, and costs no right answer.
+
+**Results.** `python -m benchmarks.failures --scale 0.25` ran 30 nodes on eight hosts, with their load, on four cores, of which under 1% was withheld. Each time is that of the last link.
+
+| Lost | Before | With two standbys |
+|---|---|---|
+| One host, killed and paused | 1.55 and 2.48 s | 1.92 and 2.38 s |
+| Two and three hosts, with a spare | 2.75 and 2.85 s | 2.84 and 3.08 s |
+| A host and a first standby, with no spare | never, for some links | 2.82, 3.12, 3.23, 3.25 and 3.36 s |
+
+In the last row the first link served after 1.2 to 1.6 s. We suppose that the rest is the start of up to 14 parts on four busy cores, but did not run it on more.
+
+**What remains.** A standby that is lost after it has taken a part keeps it for the rest of the minute. A node remembers only the last host that it was taken from, so after two take-overs in a row, a link that waits for the first needs `vouch`.

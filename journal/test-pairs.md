@@ -49,6 +49,16 @@ Counted with `virtual/cost.py` over whole virtual replays, 9ef2a0e against 5c2c7
 Orders fulfilled, on one virtual seed each, changed by −0.1 to +0.2% in all ten reference scenarios. The metros
 and `storm` were at a tenth of their size.
 
+Tests took 0.27% of the attempts of a link that gathers sets without a break, 0.46% of one that measures, and 1.3% of one that is calibrated at 0.8. On a nearly full memory they are up to half of what it makes, and 90% just before its tests run out.
+
+## The stated loss
+
+After a fall of 0.17, the median loss is stated as 0.32 to 0.46 at first, and as 0.26 a minute later. In that minute it was never below 0.22. A link whose tests have run out states the greatest loss, 0.75.
+A link of over 200 pairs a second must notice as much sooner, so it tests more once half of that time has passed. At 3,000 pairs a second, the longest of 900 falls took 7.7 s.
+
+The station lets its tests run out by itself too, so it binds no pair that a dead or cut-off lead had planned for a better link. Its machine keeps the time of the link's first run, in case both disks are lost.
+After that machine's reboot, a lead that kept running knows the tests' age. A follower that did can show that they are recent enough, if they found no loss. New tests take about 85 pairs.
+
 ## What went wrong
 
 - **A full memory makes no test pairs.** After orders with a low minimum, a warm memory stayed full of

@@ -84,3 +84,23 @@ This machine was quicker, so [the alternating runs](figures-with-windows.md) are
 
 - **The first conclusion above was wrong.** The idle CPUs appear to share cores with the busy ones, and are [worth a sixth at most](idle-cpus.md).
 - **What stands in the way is the number of wake-ups and messages.** They are [a third of a node's time](node-cost.md) before any of its Python, and no line of that Python takes over 0.7%.
+
+## Fewer wake-ups are not enough
+
+These are single runs of 5ab01d3d, of 6 s, on a third such machine. The last column has [quiet syncs](quiet-syncs.md), and the same seed as the one before it.
+
+| | `exchange --load 3` | `swarm` | `swarm`, with quiet syncs |
+|---|---|---|---|
+| Orders a second, and kept | 4,357; 99.94% | 4,084; 100% | 4,281; 100% |
+| Stored orders refused for `cpu` | 27% | 29% | 26% |
+| A set's wait at p50, p90 and p99, ms | 28, 90, 153 | 11, 36, 105 | 10, 26, 101 |
+| CPUs in user code, in the kernel, idle and withheld | 60%, 18%, 20%, 1% | 60%, 20%, 18%, 0% | 63%, 19%, 16%, 0% |
+| Nodes running and queued, cores | 17.5 and 26 | 17.7 and 33 | 18.0 and 35 |
+| Nodes' runs for each order, and µs each | 11.9, 337 | 18.8, 230 | 17.0, 248 |
+| Stations, cores | 2.7 | 3.2 | 3.3 |
+| Applications and the supervisor, cores | 3.9 | 3.7 | 3.8 |
+| Log writers and recorders, cores | 1.2 | 1.4 | 1.4 |
+
+`tidewater --load 10` fulfilled 2,948 orders a second there, or 650 while the host withheld 36% of the CPU time.
+
+**The last conclusion above was half wrong.** A tenth fewer runs made each run 8% longer. To move a step into another turn saves next to nothing, so an order needs fewer steps, or steps that are not cold Python.

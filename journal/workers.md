@@ -1,6 +1,6 @@
 # One node in several workers
 
-docs/hubs.md has the design as it ships. It replaces [workers behind a front](hubs.md), which had lost to one process.
+docs/hubs.md says what an operator sees, and the modules of `node/workers/` describe their own parts. This design replaces [workers behind a front](hubs.md), which had lost to one process.
 
 ## The problem
 
@@ -20,6 +20,18 @@ Only the chosen ones were built, unless a row has figures.
 | A lane | A Unix socket for each connection and worker. | One stream between two workers would be cheaper to set up. But sockets get the listener's limits on each application's time and buffers, which a shared stream would need again. |
 | Who answers commands | A foreman with no links. | The first worker could not wait for a paused one without stopping its own links. |
 | A worker dies | The node restarts. | Restarting it alone would be a fault that no other node has. Clients could not tell which of their requests to repeat. |
+
+## Rules that span links
+
+| Rule | How the workers keep it |
+|---|---|
+| An ID names one order on all links. | Each worker marks its orders' names in shared memory. Before a worker places an order, it asks any other that has marked that name. |
+| `max_open` counts all links. | Each worker keeps its count for each connection in shared memory, and draws a ticket there before it takes a place. Of the workers that ask at once, the lowest tickets get the places. |
+| A receiver that has closed gets no order. | Its home marks it as closed in shared memory, as soon as the kernel reports the hang-up. |
+| The last `drain` stands. | Each home writes its operators' latest drain or undoing to shared memory, with the time when it was made. Every worker follows the latest of these. A `drain` that may be older than the one that stands first waits for its client's `pong`. |
+| Chances allow for a slow application. | The home times a new connection, and tells the others. |
+
+None of this is on disk, and no worker ever holds a lock that another needs.
 
 ## Against one process
 

@@ -645,6 +645,7 @@ Setting up, editing, reloading, draining and moving.
 - [A second drain trusted the answer that ended the first](second-drain-trusts-old-answer.md)
 - [A short pause of the neighbour ended a drain's wait](short-pause-ends-drain.md)
 - [The processors refused reloads once they had another standby](standby-upsets-processors.md)
+- [A link made no pairs once its taken-over node had new standbys](new-standbys-stall-a-taken-over-link.md)
 - [A node did not name a neighbour of the previous wire version](older-neighbour-goes-unnamed.md)
 - [A `restart` that was terminated left its node drained](terminated-restart-keeps-drain.md)
 - [Two `init` at once mixed their secrets](two-inits-mix-secrets.md)
@@ -879,6 +880,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A report had 5,000 pairs and 0 heralds a second](zero-heralds.md)
 - [Usage was called complete after both disks were rolled back](usage-complete-after-rollback.md)
 - [A refusal that no disk had was counted as a failure](unrecorded-refusal-billed-as-failed.md)
+- [Usage seemed to count three orders too many as `failed_or_refused`](failed-or-refused-seemed-too-high.md)
 - [Two backups without usage left it complete](backups-of-0.3.0-leave-usage-complete.md)
 - [A node that could not start again counted as planned work for good](failed-restart-stays-maintenance.md)
 - [With etcd, a node whose start had failed stayed in maintenance](failed-start-stays-maintenance-with-etcd.md)
@@ -907,6 +909,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [With a clock ahead, a row that had lost orders was `complete`](leads-clock-ahead-leaves-lost-orders-complete.md)
 - [A link that was too slow to admit any order showed as healthy](link-that-admits-nothing-is-healthy.md)
 - [A refusal that was lost with its connection counted twice](lost-refusal-counts-twice.md)
+- [An unanswered ticket counted as two failures](unanswered-ticket-fails-twice.md)
 - [A restart with new workers counted as a crash](new-workers-count-as-a-crash.md)
 - [After a slow spell, `client.links()` went on calling a link `down`](recovered-link-stays-down-for-applications.md)
 - [An order that was opened again was left out of usage](reopened-order-is-left-out-of-usage.md)
@@ -981,6 +984,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Nine false alarms of the audit and the search](audit-false-alarms-traced.md)
 - [The checks of groups passed planted faults](checks-of-groups-gave-way.md)
 - [The audit did not check a group's hold](audit-misses-a-groups-hold.md)
+- [The audit did not know that a removal had stopped an order](audit-misses-a-removal.md)
 - [The checks blamed the library for waits for a CPU](checks-miss-waits-for-a-cpu.md)
 
 ## Hubs
