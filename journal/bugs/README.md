@@ -828,6 +828,7 @@ Starting and stopping, signals, name servers and limits of the system.
 - [Four small mismatches with Linux](small-mismatches-with-linux.md)
 - [On an older kernel, each part's start tried every file descriptor](start-tries-every-descriptor.md)
 - [`stop` could miss a node that was just starting](stop-misses-starting-node.md)
+- [`entlink stop` returned while the node still had its port](stop-returns-before-the-port-is-free.md)
 - [A node crashed at a limit on threads](task-limit-crashes-node.md)
 - [A thread that started while its part was pinned stayed so](threads-stay-pinned.md)
 - [A file that could not be seen counted as missing](unseen-files-count-as-missing.md)

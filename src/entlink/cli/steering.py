@@ -17,6 +17,7 @@ from entlink.cli.options import add_directory, credential_of, layout_of
 from entlink.cli.signals import tidying_on_signals
 from entlink.client.credential import CredentialSource
 from entlink.model.config import History
+from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
@@ -153,8 +154,17 @@ def have_it_end(layout: Layout, node: str, wish: StopWish) -> bool:
             raise
     if has_begun:
         is_there = partial(_is_still, layout, node, pid)
-        wait_for(is_there, LEAST_WAIT_S, f"{node} has not stopped: run this again, and see")
+        _await_exit(is_there, pid, LEAST_WAIT_S, f"{node} has not stopped: run this again, and see")
     return has_begun
+
+
+def _await_exit(
+    has_lock: Callable[[], list[str]], pid: int | None, timeout_s: float, complaint: str
+) -> None:
+    """The kernel frees a dying process's lock before its ports."""
+    wait_for(has_lock, timeout_s, complaint)
+    if pid:
+        linux.await_end(pid, LEAST_WAIT_S)
 
 
 def _is_still(layout: Layout, node: str, pid: int | None) -> list[str]:
@@ -186,7 +196,7 @@ def end(layout: Layout, node: str, timeout_s: float) -> None:
             os.kill(pid, signal.SIGCONT)
         return [locks.process(pid)]
 
-    wait_for(signal_it, timeout_s, f"{node} has not stopped: see")
+    _await_exit(signal_it, pid, timeout_s, f"{node} has not stopped: see")
 
 
 def await_start(layout: Layout, args: argparse.Namespace) -> None:

@@ -162,6 +162,12 @@ def kill_after(pids: Iterable[int], grace_s: float) -> None:
         os.close(ended)
 
 
+def await_end(pid: int, within_s: float) -> None:
+    """Return once the process has closed all its files, or after that time."""
+    with suppress(OSError), open(pidfd_open(pid), "rb", buffering=0) as ended:
+        is_readable(ended.fileno(), within_s)
+
+
 def stands_still(pid: int) -> bool:
     """Whether the process is stopped, or has ended."""
     return _read_proc(pid, "stat").rpartition(b") ")[2][:1] in (b"T", b"t", b"Z", b"X", b"")
