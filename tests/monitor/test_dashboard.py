@@ -54,8 +54,13 @@ def test_without_the_token_nothing_is_learnt_about_orders(cluster, alice, dashbo
         lines = dashboard.get("metrics", signed_in=False)[1].splitlines()
         return [line for line in lines if "_seconds" not in line]
 
+    def with_sound_recorders():
+        lines = visible()
+        troubles = {line[-3:] for line in lines if line.startswith("entlink_recorder_trouble")}
+        return troubles == {"0.0"} and lines
+
     eventually(lambda: dashboard.get("healthz", signed_in=False)[0] == 200)
-    before = visible()
+    before = eventually(with_sound_recorders)
     assert 'entlink_node_up{node="a"} 1.0' in before
     order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
     with pytest.raises(Refused) as refused:

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -220,7 +221,10 @@ def test_parts_move_back_to_a_host_that_was_only_paused(make_hosts):
     fulfil(hosts.first, "b", "c", "while-away")
     for part in paused:
         home.resume(part)
-    eventually(lambda: all(is_stopped_for_good(hosts.layout(OLD), part) for part in paused))
+    give_up_s = time.monotonic() + PATIENCE_S
+    while running := [part for part in paused if not is_stopped_for_good(hosts.layout(OLD), part)]:
+        assert time.monotonic() < give_up_s, f"{running} have not noticed that they were replaced"
+        time.sleep(0.01)
 
     hosts.kill(NEW)
     move_host(hosts, "by hand", NEW, OLD)

@@ -249,7 +249,8 @@ def test_loopback_ports_are_reserved_and_outside_the_ephemeral_range(layout):
 
 
 @pytest.mark.parametrize("size", [1, 3, None])
-def test_stations_keep_to_their_size_and_to_their_leads_host(size):
+def test_stations_keep_to_their_size_and_to_their_leads_host(size, monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(32)))
     links = {(f"n{i:02}", f"n{j:02}"): FAST for i in range(12) for j in range(i)}
     network = plan_network(links, hosts=HOSTS, links_per_station=size, own_station=["n05:n02"])
     loads = {name: [] for name in network.stations}

@@ -10,6 +10,7 @@ from random import Random
 import pytest
 
 from entlink.model.time import SECOND
+from entlink.storage.directory import Directory
 from entlink.storage.interface import ArchivedOrder, Damaged
 from entlink.storage.ledger import open_ledger
 from tests.support.ledgers import flip_bit, flip_bits, sync
@@ -148,6 +149,8 @@ def test_damaged_entries_are_forgotten_in_their_time(directory):
 
 
 def test_a_new_name_costs_no_read_however_many_are_kept_or_forgotten(tmp_path, monkeypatch):
+    # With one random secret in a thousand, these similar names collide in a bunch.
+    monkeypatch.setattr(Directory, "new_secret", lambda _: 0x5DEECE66D)
     with opened(tmp_path, retention_s=100) as ledger:
         for second in range(200):
             for number in range(500):
