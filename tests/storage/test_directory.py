@@ -126,7 +126,7 @@ def test_writes_that_the_file_system_refuses_succeed_on_a_retry(tmp_path):
 def test_earlier_releases_find_a_format_that_they_refuse(tmp_path):
     fill(tmp_path)
     with closing(sqlite3.connect(tmp_path / "archive.db")) as db:
-        assert db.execute("PRAGMA user_version").fetchone() == (6,)
+        assert db.execute("PRAGMA user_version").fetchone() == (7,)
 
 
 def test_a_newer_directory_is_refused_and_left_alone(tmp_path):

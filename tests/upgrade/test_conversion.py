@@ -81,8 +81,9 @@ def test_every_field_of_format_4_is_frozen_and_reaches_todays_entry():
     assert_kept(entries, [*map(decode, converted)])
 
 
-def test_format_6_has_only_added_to_the_entries_of_format_5():
-    records = msgpack.decode(SAMPLE.with_name("entries-5.msgpack").read_bytes())
+@pytest.mark.parametrize("version", [5, 6])
+def test_todays_format_has_only_added_to_the_entries_of(version):
+    records = msgpack.decode(SAMPLE.with_name(f"entries-{version}.msgpack").read_bytes())
     for record in records:
         entry = msgpack.decode(record, type=tuple[str, Entry | old_usage.Entry])
         assert begins_with(msgpack.decode(msgpack.encode(entry)), msgpack.decode(record))

@@ -43,7 +43,8 @@ def hub(tmp_path):
 
 @pytest.mark.parametrize("fault", [PowerCut(), DiskError("I/O error")], ids=["power", "error"])
 @pytest.mark.parametrize(
-    "name", ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", "ledger-4/a", "usage-5/a", HUB]
+    "name",
+    ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", "ledger-4/a", "usage-5/a", "usage-6/a", HUB],
 )
 def test_it_can_stop_at_any_step_and_again_at_the_next_start(name, fault, tmp_path, monkeypatch):
     folder = shutil.copytree(FIXTURES / name, tmp_path / "old")

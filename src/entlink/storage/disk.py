@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from entlink.storage.interface import DiskError
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 LOGS = ("log.0", "log.1")
 SYNCED = "synced"
 SEGMENT_PREFIX = "archive-"

@@ -3,7 +3,7 @@
 The converted orders are added after the end of the old archive, where the old log does not reach.
 One checkpoint then moves the archive's start to them and replaces the log. Until that checkpoint is
 whole, a start finds the old ledger and begins again. Formats 4 and 5 keep their archives, and
-only their usage is added to those.
+only their usage is added to those. Format 6 needs only the checkpoint.
 """
 
 import logging
@@ -47,6 +47,8 @@ def convert_ledger(folder: Path, owner: str = "") -> None:
                 _from_files(disk, logs, owner)
             elif logs.current.version in (4, 5):
                 _from_log(disk, logs, owner)
+            elif logs.current.version == 6:
+                _renumber(disk, logs, owner)
         except Corrupt as cause:
             set_aside(disk, cause)
         except DecodeError as error:
@@ -86,6 +88,13 @@ def _from_log(disk: Disk, logs: LogPair, owner: str) -> None:
     for name in old_usage.shelf_files(disk):
         with suppress(DiskError):
             disk.remove(name)
+
+
+def _renumber(disk: Disk, logs: LogPair, owner: str) -> None:
+    """Today's types read its records as they are."""
+    head, records = read_checkpoint(disk, logs, owner, Head)
+    _announce(disk, logs)
+    logs.advance([msgpack.encode(head), *records])
 
 
 def _announce(disk: Disk, logs: LogPair) -> None:

@@ -3,7 +3,7 @@
 import struct
 from hashlib import sha256
 
-VERSION = 6
+VERSION = 7
 ID_BYTES = 8
 TAG_BYTES = 4
 TAGS = 1 << 8 * TAG_BYTES
