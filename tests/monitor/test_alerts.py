@@ -112,6 +112,14 @@ TROUBLES = {
     "RecorderWithoutTwin": [scrape(stores=stores(twin=None))] * 60,
     "RecorderPruning": [scrape(stores=stores({"pruned_early": int(time.time()) // 3600}))] * 60,
 }
+
+
+def test_a_store_for_which_a_node_has_dropped_records_is_behind():
+    dropping = replace(report("b", link_report("a")), store_troubles={"recorder.1": "has dropped"})
+    behind = [line for line in scrape(b=dropping, stores=stores()).splitlines() if "behind" in line]
+    assert ["recorder.1" in line for line in behind if line.endswith(" 1.0")] == [True]
+
+
 WORK = {
     "a drained node": {"b": report("b", link_report("a"), draining=True)},
     "a stopped node": {"b": STOPPED, "state": "down"},

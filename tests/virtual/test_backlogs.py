@@ -1,59 +1,127 @@
-"""Measured orders of a client whose lines wait long before its node reads them."""
+"""All that a node has for the stores gets there in bounded lines, or the node says so."""
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
-from entlink.lab.audit import records
-from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
-from entlink.model.orders import Terms
-from entlink.model.time import MS
-from tests.support.virtual import link, recorded, run_to_end
+from entlink.model.orders import Reason
+from entlink.model.time import SECOND
+from entlink.node.recording import shipment
+from entlink.storage import archive
+from entlink.storage.interface import ArchivedOrder
+from entlink.wire import notes, recording
+from entlink.wire.queries import GetLevels, ListWindows
+from entlink.wire.recording import HoldTotal, Note, OldUsage, RefusalTotal, Totals
+from entlink.wire.usage import HOUR_S, NOTHING
+from tests.support.bills import agreed, checkpointed, fulfil, recorded_cluster, restart
+from tests.support.disks import acknowledged
+from tests.support.virtual import key, link
+from tests.support.windows import DAY_S, Desk, network
+from tests.virtual.test_archive_copy import end_of
 
-ONE_PAIR = Terms("measure", 1, 0.9, deadline_ms=500)
-
-
-def warm_cluster(seed):
-    timing = Timing(names_clocks=True)
-    cluster = Cluster([link(success_prob=2e-3)], seed=seed, timing=timing)
-    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
-    return cluster
-
-
-def place(cluster, count, gap_s):
-    orders = []
-    for _ in range(count):
-        orders.append(cluster.app("a").order("b", ONE_PAIR))
-        cluster.run(gap_s)
-    return orders
+APPS = 20_000
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_lasting_backlog_has_orders_refused_that_would_fail(seed):
-    cluster = warm_cluster(seed)
-    cluster.confine(1, turn_ns=3 * MS)
-    node = cluster.nodes["a"]
-    read = node.stream_data
-    node.stream_data = lambda *args: cluster.loop.call_in(300 * MS, read, *args)
-    orders = place(cluster, 150, 0.01)
-    run_to_end(cluster, *orders)
-    refused = {each.order: each.reason for each in recorded(cluster, records.Refused)}
-    assert {refused.get(order.name) for order in orders[50:]} == {"overloaded"}
+def storm(hour):
+    kind = 0, Reason.OVERLOADED, None, 1, []
+    return Totals(1, [], [RefusalTotal("a:b", hour, f"a/app{n}", *kind) for n in range(APPS)])
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_the_orders_that_have_gathered_in_one_pause_are_fulfilled(seed):
-    cluster = warm_cluster(seed)
-    for _ in range(2):
-        cluster.inject("pause", "a", for_s=0.12)
-        orders = place(cluster, 20, 0.01)
-        run_to_end(cluster, *orders)
-        assert all(order.outcome and order.outcome.fulfilled for order in orders)
+@pytest.mark.parametrize("is_on_disk", [False, True])
+def test_a_long_note_comes_in_short_lines_even_if_a_disk_has_it_whole(monkeypatch, is_on_disk):
+    cluster, sizes, read = recorded_cluster(), [], recording.from_node
+    monkeypatch.setattr(recording, "from_node", lambda line: sizes.append(len(line)) or read(line))
+    recorder, log = cluster.recorders[0], end_of(cluster, "a").host.log
+    note = storm(recorder.wall_s // HOUR_S)
+    recorder.kill()
+    if is_on_disk:
+        log.ledger.file(ArchivedOrder.note("", msgpack.encode(note)))
+    else:
+        log.spool(note)
+        assert max(len(each.body) for each in log.ledger.spool(()).read(1)) < 2 * notes.NOTE_BYTES
+    fulfil(cluster)
+    restart(cluster, a=checkpointed(cluster, "a"))
+
+    def stop_within_the_note(_, batch):
+        if batch.notes and len(sizes) > 3:
+            recorder.watch = lambda *_: None
+            recorder.core.commit(recorder.wall_s)
+            cluster.loop.call_at(cluster.loop.now, recorder.restart)
+
+    recorder.watch = stop_within_the_note
+    recorder.revive()
+    cluster.run(20)
+    assert [level.refused for level in recorder.ask(GetLevels()).levels] == [APPS]
+    assert max(sizes) < 200_000 < len(msgpack.encode(note)) / 2
 
 
-@pytest.mark.parametrize("delay_ms", [40, 60, 150])
-def test_a_steady_delay_that_leaves_time_has_no_order_refused(delay_ms):
-    cluster = warm_cluster(seed=1)
-    node, delay_ns = cluster.nodes["a"], delay_ms * MS
-    read = node.stream_data
-    node.stream_data = lambda *args: cluster.loop.call_in(delay_ns, read, *args)
-    assert set(run_to_end(cluster, *place(cluster, 50, 0.03))) == {"fulfilled"}
+def test_parts_keep_every_item_and_only_the_last_vouches_for_them():
+    def parts_of(note):
+        return [msgpack.decode(each, type=Note) for each in notes.parts_of(msgpack.encode(note))]
+
+    holds = [HoldTotal("a:b", 1, f"a/app{n}", 0, "bob", 0, 8, 1) for n in range(APPS)]
+    parts = parts_of(totals := replace(storm(1), holds=holds))
+    assert [each for part in parts for each in part.holds] == totals.holds
+    assert [each for part in parts for each in part.refusals] == totals.refusals
+    rows = [((1, f"a/app{n}", "bob", 0), (1, tuple(NOTHING))) for n in range(APPS)]
+    *others, last = parts = parts_of(OldUsage("a:b", rows, (0, 9)))
+    assert [row for part in parts for row in part.rows] == rows
+    assert ({part.covered for part in others}, last.covered) == ({None}, (0, 9))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_node_that_drops_what_a_store_lacks_says_so(monkeypatch, caplog, workers):
+    links, timing = [link("a", "b"), link("a", "c")], replace(Timing(), workers=workers)
+    cluster = recorded_cluster(links, stores=2, retention_s=1, timing=timing)
+    fulfil(cluster, 3)
+    cluster.run(130)
+    (absent := cluster.recorders[1]).kill()
+    fulfil(cluster, 3)
+    cluster.run(130)
+    assert not cluster.inspect("a").store_troubles and "dropped records" not in caplog.text
+    monkeypatch.setattr(archive, "MAX_KEPT_BYTES", 0)
+    cluster.run(70)
+    ((store, said),) = cluster.inspect("a").store_troubles.items()
+    assert store == absent.name and "has dropped records" in said
+    assert f"which {store} had not confirmed" in caplog.text
+
+
+def test_a_node_names_a_store_for_which_it_has_a_backlog(monkeypatch):
+    monkeypatch.setattr(shipment, "MAX_UNCONFIRMED_BYTES", 2000)
+    monkeypatch.setattr(shipment, "BATCH_BYTES", 500)
+    cluster = recorded_cluster()
+    cluster.recorders[0].slow_commits_ns.append(30 * SECOND)
+    fulfil(cluster, 20)
+    cluster.run(25)
+    assert "backlog" in cluster.inspect("a").store_troubles[cluster.recorders[0].name]
+    cluster.recorders[0].slow_commits_ns.clear()
+    cluster.run(60)
+    assert not cluster.inspect("a").store_troubles and len(agreed(cluster).orders) == 20
+
+
+def test_each_link_gets_its_turn_although_others_have_more_news_than_fits(monkeypatch):
+    monkeypatch.setattr(shipment, "MAX_UNCONFIRMED_BYTES", 1)
+    monkeypatch.setattr(shipment, "BATCH_BYTES", 1)
+    cluster, spoken = recorded_cluster([link("a", peer) for peer in "bcd"]), set()
+    recorder = cluster.recorders[0]
+    for peer in "bcd":
+        acknowledged(cluster, "a", peer, key(10_000))
+    cluster.run(5)
+    recorder.slow_commits_ns.append(4 * SECOND)
+    cluster.run(5)
+    recorder.watch = lambda node, batch: spoken.update((node.name, k) for k, _ in batch.open)
+    cluster.run(25)
+    assert {k for node, k in spoken if node == "a"} == {"a:b", "a:c", "a:d"}
+
+
+def test_an_emptied_store_gets_the_windows_whose_notes_have_expired():
+    cluster = network(stores=1, retention_s=1)
+    recorder = cluster.recorders[0]
+    (window,) = Desk(cluster).reserve(from_s=DAY_S, until_s=2 * DAY_S).windows
+    cluster.run(200)
+    recorder.kill()
+    recorder.replace_store()
+    recorder.revive()
+    cluster.run(10)
+    assert recorder.ask(ListWindows()).rows == [("a:b", window)]

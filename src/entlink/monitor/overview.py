@@ -204,12 +204,13 @@ def assess(
     health: Health = "down" if not unwatched and _are_dead(nodes) else _health(nodes, views)
     serving = {name for name, link in links.items() if link.state in SERVING}
     serving |= {n.name for n in nodes if n.state in SERVING and (n.uptime_s or 0) > _REDIALLED_S}
+    said = {node: r.store_troubles for node, r in readings.items() if isinstance(r, Report)}
     return Overview(
         *(health, nodes, views, unwatched, exposed, sorted(replaced_heard)),
         takeover=takeover,
         hosts=places.host_summaries(network, silent, exposed),
         moves=places.moves(network),
-        recorders=recorder_views(network, stores or {}, serving, takeover),
+        recorders=recorder_views(network, stores or {}, serving, takeover, said),
     )
 
 

@@ -14,7 +14,7 @@ from entlink.monitor.hosts import TakeoverView
 from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.recorders import FIRST_TWINS
+from entlink.runtime.config.recorders import FIRST_TWINS, store_of
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import first_of
 from entlink.runtime.recorder.asking import NoStore, RecorderLine, call_all
@@ -73,8 +73,12 @@ def recorder_views(
     readings: Mapping[str, RecorderReading],
     serving: Collection[str],
     takeover: TakeoverView | None,
+    said: Mapping[str, Mapping[str, str]],
 ) -> list[RecorderView]:
-    """`serving` has the nodes and links that work, and so must be heard by every store."""
+    """`serving` has the nodes and links that work, and so must be heard by every store.
+
+    `said` has each node's `Report.store_troubles`.
+    """
     views = []
     for name, (health, store) in sorted(readings.items()):
         host = entry.host if (entry := network.recorders.get(name)) else ""
@@ -82,6 +86,10 @@ def recorder_views(
             views.append(RecorderView(name, host, "stopped", {}))
             continue
         troubles = dict(_troubles(health, store, serving))
+        own = store_of(network, name) if entry else name
+        if complaints := [(of[own], node) for node, of in said.items() if own in of]:
+            what, node = max(complaints)  # A drop is worse than a backlog.
+            troubles["behind"] = f"{node} {what}"
         twin = readings.get(health.twin or "")
         if store and entry and not entry.database and not (twin and twin.health.trouble):
             troubles |= _lack_of_twin(network, host, health)

@@ -169,6 +169,10 @@ class Ledger(Protocol):
     def spool(self, cursors: Iterable[bytes]) -> Spool:
         """It goes on from the furthest of these cursors that is about this ledger."""
 
+    @property
+    def kept_from(self) -> int:
+        """The files before this place have been dropped."""
+
     def keep_from(self, place: int) -> None:
         """Keep the files from this place on, even once their entries are forgotten.
 

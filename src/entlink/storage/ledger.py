@@ -265,6 +265,10 @@ class DiskLedger(metaclass=Slotted):
     def spool(self, cursors: Iterable[bytes]) -> ArchiveSpool:
         return ArchiveSpool(self._archive, lambda: self._recent, lambda: self._running_ns, cursors)
 
+    @property
+    def kept_from(self) -> int:
+        return self._archive.kept
+
     def keep_from(self, place: int) -> None:
         self._archive.wanted = place
 

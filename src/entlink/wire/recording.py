@@ -29,6 +29,8 @@ from entlink.wire.usage import Gap, Row, RowKey
 FIRST_BYTE = b'"'
 """Every line begins so, and no line of a client does."""
 MAX_LINE_BYTES = 8 << 20
+MAX_UNCONFIRMED_BYTES = 1 << 20
+"""A worker sends so much ahead of `Stored`. A recorder must commit well before it has all that."""
 
 _R = TypeVar("_R")
 _N = TypeVar("_N")
@@ -181,7 +183,7 @@ class Hello(_Message):
 class Stored(_Message):
     """The store durably has all of this worker's batches on this connection, up to this number.
 
-    A worker sends about 1 MB ahead of this, and keeps its records until every store has said it.
+    A worker keeps its records until every store has said it.
     """
 
     worker: int

@@ -19,6 +19,7 @@ from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import ArchivedOrder, DiskError, Ledger
 from entlink.storage.jobs import Chore, Job, Jobs, attempt, next_job
+from entlink.wire.notes import parts_of
 from entlink.wire.peer_messages import DiskState
 from entlink.wire.recording import Note
 from entlink.wire.records import Marks, OrderArchived
@@ -96,8 +97,9 @@ class SharedLog(metaclass=Slotted):
                 yield link, entry
 
     def spool(self, note: Note) -> None:
-        self.ledger.file(ArchivedOrder.note("", body := _encode(note)))
-        self.append("", Spooled(body), urgent=False)
+        for body in parts_of(_encode(note)):
+            self.ledger.file(ArchivedOrder.note("", body))
+            self.append("", Spooled(body), urgent=False)
 
     def want_sync(self, *, is_urgent: bool) -> None:
         self._wants_sync = True

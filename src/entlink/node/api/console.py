@@ -192,4 +192,5 @@ class Console:
                 for name, app in self._clients.config.applications.items()
                 if 0 < app.first_id < ABOVE_GENERATIONS
             },
+            store_troubles=self._links.recording.troubles(now),
         )

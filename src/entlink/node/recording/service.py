@@ -1,10 +1,10 @@
-"""Serves the recorders' connections, and decides how long the archive's files are kept for them.
+"""Serves the recorders' connections, and passes the node's questions on to them.
 
 Nothing here is on an order's path. It reads the archive and the copies of the open orders.
 """
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
@@ -20,6 +20,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
+from entlink.node.recording.backlogs import Backlogs
 from entlink.node.recording.questions import Answer, Message, Questions
 from entlink.node.recording.shipment import Shipment
 from entlink.wire import recording
@@ -81,16 +82,15 @@ class Recording:
         self._links = links
         self._use = use
         self._callers: dict[int, _Caller] = {}
-        self._confirmed: dict[str, int] = {}  # by store, a place in the archive
+        self._backlogs = Backlogs(host.log.ledger)
         self._questions = Questions(self._tell)
         self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
         host.audience.ask_about_open = self._ask_about_open
         self._is_named = self._marks_next = False
 
     def configure(self, config: NodeConfig) -> None:
-        """What a store had confirmed to an earlier process counts once it has connected again."""
         stores = sorted({recorder.store for recorder in config.recorders.values()})
-        self._confirmed = {store: self._confirmed.get(store, 0) for store in stores}
+        self._backlogs.configure(stores)
         self._host.audience.is_expected = bool(stores)
         if stores and not self._is_named:
             self._is_named = True
@@ -98,7 +98,17 @@ class Recording:
         for caller in self._greeted():
             if self._store_of(caller.recorder, caller.token_digest) != caller.store:
                 self._deny(caller, "this token has been withdrawn")
-        self._keep_files()
+
+    def troubles(self, now: int) -> dict[str, str]:
+        """By store, for the node's report."""
+        late = (c.store for c in self._greeted() if c.shipment and c.shipment.is_late(now))
+        found = dict.fromkeys(late, "has a backlog of records for it")
+        dropped = "has dropped records that it had not confirmed: see `entlink usage`"
+        return found | dict.fromkeys(self._backlogs.with_drops(now), dropped)
+
+    @property
+    def _stores(self) -> Set[str]:
+        return self._backlogs.confirmed.keys()
 
     @property
     def _ends(self) -> dict[str, End]:
@@ -149,8 +159,7 @@ class Recording:
             case Stored(worker, number), Shipment() as shipment:
                 if worker == self.worker:
                     shipment.stored(number)
-                    self._confirmed[caller.store] = shipment.confirmed
-                    self._keep_files()
+                    self._backlogs.confirm(caller.store, shipment.confirmed, now)
                     self._host.audience.wake_at = now
             case Hurry(ref, links), Shipment() as shipment:
                 self._save_totals(now)
@@ -175,8 +184,7 @@ class Recording:
         self._clients.strangers.pop(caller.connection, None)
         caller.recorder, caller.token_digest, caller.store = hello.recorder, digest, store
         caller.shipment = Shipment(self._host.log.ledger.spool(hello.cursors), self.worker)
-        self._confirmed[store] = caller.shipment.confirmed
-        self._keep_files()
+        self._backlogs.confirm(store, caller.shipment.confirmed, now)
         self._host.audience.is_present, self._host.audience.wake_at = True, now
         for name, end in self._ends.items():
             self._use(name)
@@ -203,7 +211,7 @@ class Recording:
 
     @property
     def has_stores(self) -> bool:
-        return bool(self._confirmed)
+        return bool(self._stores)
 
     def ask(
         self, body: bytes, then: Callable[[bytes | None, int], None], now: int, turn: int = 0
@@ -274,7 +282,7 @@ class Recording:
             some = orders[start:][:_ORDERS_A_QUESTION]
             question = AskOpen(self._host.new_run(), link, some, wants_windows and not start)
             unanswered.add(question.ref)
-            self._questions.ask(question, self._confirmed, partial(answered, question.ref), NEVER)
+            self._questions.ask(question, self._stores, partial(answered, question.ref), NEVER)
 
     def _tell(self, store: str, message: Message) -> None:
         if caller := next((each for each in self._greeted() if each.store == store), None):
@@ -284,11 +292,12 @@ class Recording:
 
     def keep_house(self, now: int) -> None:
         """One turn marks the links' times, and the next sends what those marks cover."""
+        self._backlogs.notice_drops(now)
         self._marks_next = not self._marks_next
         if not self._marks_next:
             self._save_totals(now)
             self._host.audience.wake_at = now
-        elif self._confirmed:
+        elif self._stores:
             for name, end in self._ends.items():
                 if end.coverage.keep_house(now):
                     self._use(name)
@@ -309,13 +318,10 @@ class Recording:
                 if shipment.is_done:
                     done.add(caller.store)
         self._host.audience.wake_at = wake_at
-        self._host.audience.is_up_to_date = done >= self._confirmed.keys()
+        self._host.audience.is_up_to_date = done >= self._stores
 
     def _save_totals(self, now: int) -> None:
-        if not self._confirmed:
+        if not self._stores:
             self._host.totals.clear()
         elif totals := self._host.totals.take_news(self._host.wall_ns() - now):
             self._host.log.spool(totals)
-
-    def _keep_files(self) -> None:
-        self._host.log.ledger.keep_from(min(self._confirmed.values(), default=NEVER))

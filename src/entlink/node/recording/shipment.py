@@ -5,22 +5,27 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec import Raw
+from msgspec import Raw, msgpack
 
 from entlink.link.end import End
+from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.coverage import Mark
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import Spool
-from entlink.wire.recording import Batch, Hurried
+from entlink.wire.notes import parts_of
+from entlink.wire.recording import MAX_UNCONFIRMED_BYTES, Batch, Hurried, WindowNote
+from entlink.wire.records import WindowsChanged
 
 BATCH_BYTES = 32 << 10
 """Reading more at once would hold up the node's orders."""
-MAX_UNCONFIRMED_BYTES = 1 << 20
 _PAUSE_NS = 2 * MS
 """A node serves its orders for this long between two batches."""
+_MOST_BATCHES = 8
+"""A node whose turns are longer than that pause makes up for it, with up to so many in one."""
+_LATE_NS = 15 * SECOND
 
 
 @dataclass(slots=True)
@@ -34,6 +39,7 @@ class _Sent:
     """The spool's `missed_ns` on the link's calendar. A store would keep each new estimate."""
     hurry: int = 0
     """The last `Hurry` that a mark has followed."""
+    has_windows: bool = False
 
 
 class _Hurry(NamedTuple):
@@ -52,6 +58,11 @@ class Shipment:
         self._worker = worker
         self._number = self._retry_at = self._unconfirmed_bytes = 0
         self._unconfirmed: deque[tuple[int, int, int]] = deque()  # numbers, places and sizes
+        self._unsent: deque[tuple[str, bytes]] = deque()
+        """What has been read, after its link. A note has none."""
+        self._place, self._cursor = spool.place, spool.cursor
+        """The spool's, when all that it had given was last sent."""
+        self._next_at = self._behind_since = NEVER
         self._sent: dict[str, _Sent] | None = None
         self._hurries: dict[str, list[_Hurry]] = {}
         """By link, the first and the last of those that are unanswered."""
@@ -63,6 +74,9 @@ class Shipment:
     @property
     def is_done(self) -> bool:
         return self.has_room and not self.has_more
+
+    def is_late(self, now: int) -> bool:
+        return now - self._behind_since > _LATE_NS
 
     def due_at(self, now: int) -> int:
         """When to read on, or else to answer a `Hurry`, even with no span."""
@@ -84,41 +98,90 @@ class Shipment:
         """Spans come only after all that has been filed, as they leave out the finished orders."""
         if now < self._retry_at:
             return None
-        spool, place = self._spool, self._spool.place
-        entries = spool.read(BATCH_BYTES)
-        self._retry_at = now + SECOND if spool.failures else 0
         batch: Batch[Raw, Raw] = Batch(self._worker, self._number + 1, b"")
-        size = 0
-        for entry in entries:
-            size += len(entry.body)
-            if entry.link:
-                batch.finished.append((entry.link, Raw(entry.body)))
-            else:
-                batch.notes.append(Raw(entry.body))
+        room = BATCH_BYTES * min(1 + max(now - self._next_at, 0) // _PAUSE_NS, _MOST_BATCHES)
+        place, is_reading = self._place, not self._unsent
         if self._sent is None or self._sent.keys() != ends.keys():
             self._sent = {link: (self._sent or {}).get(link) or _Sent() for link in ends}
             batch.links = [*ends]
-        self.has_more = not spool.is_at_end
-        for link, end in ends.items() if spool.is_at_end else ():
-            sent, coverage = self._sent[link], end.coverage
-            if coverage.records:
-                size += self._add_open(batch, end, sent, BATCH_BYTES - size)
-                if self.has_more:
-                    break
-            if link in self._hurries:
-                self._add_hurried(batch, end, sent, now)
-            if coverage.mark is not sent.mark:
-                self._add_span(batch, end, sent, now)
+        if is_reading:
+            self._read(room, now)
+        size = self._add_unsent(batch, 2 * room)
+        self.has_more = bool(self._unsent) or not (is_reading and self._spool.is_at_end)
+        if not self.has_more:
+            size += self._add_links(batch, ends, self._sent, room - size, now)
+        self._next_at = now + _PAUSE_NS if self.has_more else NEVER
+        self._behind_since = min(self._behind_since, now) if self.has_more else NEVER
         is_news = size or batch.spans or batch.hurried or batch.links is not None
-        if not (is_news or spool.place != place):
+        if not (is_news or self._place != place):
             return None
-        self._number, batch.cursor = batch.number, spool.cursor
+        self._number, batch.cursor = batch.number, self._cursor
         size += 64 * (len(batch.spans) + 4)
-        self._unconfirmed.append((self._number, spool.place, size))
+        self._unconfirmed.append((self._number, self._place, size))
         self._unconfirmed_bytes += size
-        is_routine = spool.place == place and not batch.hurried and batch.links is None
+        is_routine = self._place == place and not batch.hurried and batch.links is None
         batch.can_wait = is_routine and self._unconfirmed_bytes < BATCH_BYTES
         return batch
+
+    def _read(self, size: int, now: int) -> None:
+        """An earlier release has written notes of any length."""
+        for entry in self._spool.read(size):
+            if entry.link:
+                self._unsent.append((entry.link, entry.body))
+            else:
+                self._unsent += (("", part) for part in parts_of(entry.body))
+        self._retry_at = now + SECOND if self._spool.failures else 0
+
+    def _add_unsent(self, batch: Batch[Raw, Raw], room: int) -> int:
+        size = 0
+        while self._unsent and size < room:
+            link, body = self._unsent.popleft()
+            size += len(body)
+            if link:
+                batch.finished.append((link, Raw(body)))
+            else:
+                batch.notes.append(Raw(body))
+        if not self._unsent:
+            self._place, self._cursor = self._spool.place, self._spool.cursor
+        return size
+
+    def _add_links(
+        self,
+        batch: Batch[Raw, Raw],
+        ends: Mapping[str, End],
+        told: dict[str, _Sent],
+        room: int,
+        now: int,
+    ) -> int:
+        """If the room runs out at one link, the next batch begins with that."""
+        size, links = 0, list(told)
+        for number, link in enumerate(links):
+            sent, end = told[link], ends[link]
+            if size >= max(room, 1):
+                self.has_more = True
+            elif end.coverage.records:
+                size += self._add_open(batch, end, sent, room - size)
+            if self.has_more:
+                self._sent = {each: told[each] for each in links[number:] + links[:number]}
+                break
+            if not sent.has_windows:
+                size += self._add_windows(batch, end, sent)
+            if link in self._hurries:
+                self._add_hurried(batch, end, sent, now)
+            if end.coverage.mark is not sent.mark:
+                self._add_span(batch, end, sent, now)
+        return size
+
+    def _add_windows(self, batch: Batch[Raw, Raw], end: End, sent: _Sent) -> int:
+        """Their notes expire long before they do, and the store may have lost those."""
+        sent.has_windows = end.replica.state is SERVING and not end.replica.has_unsafe(
+            WindowsChanged
+        )
+        if not (sent.has_windows and end.book.windows):
+            return 0
+        note = msgpack.encode(WindowNote(end.link, tuple(end.book.windows.values())))
+        batch.notes += map(Raw, parts_of(note))
+        return len(note)
 
     def _add_open(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, room: int) -> int:
         size = 0

@@ -89,4 +89,5 @@ def _report(reports: list[Report]) -> Report:
         wait_ms_sum=sum(report.wait_ms_sum for report in reports),
         removed_links=sorted(removed, key=_by_peer),
         workers=len(reports),
+        store_troubles=dict(sorted(each for r in reports for each in r.store_troubles.items())),
     )

@@ -82,7 +82,7 @@ def _replace_cached_keys() -> None:
 
 @cache
 def _policy_caches() -> list[Any]:
-    modules = [m for name, m in sys.modules.items() if name.startswith(_CACHING)]
+    modules = [m for name, m in sys.modules.copy().items() if name.startswith(_CACHING)]
     return [*{f for module in modules for f in vars(module).values() if hasattr(f, "cache_clear")}]
 
 

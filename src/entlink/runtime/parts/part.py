@@ -164,7 +164,8 @@ class _Part:
         if name.startswith(RECORDER_PREFIX):
             from entlink.runtime.recorder.host import RecorderHost
 
-            return RecorderHost(layout, name)
+            machine = self._options.machine
+            return RecorderHost(layout, name, is_crowded=bool(machine and machine.is_crowded))
         if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 

@@ -23,11 +23,11 @@ from entlink.runtime.recorder.settings import Settings, read_settings
 class RecorderHost(CoreHost):
     udp = None
 
-    def __init__(self, layout: Layout, name: str) -> None:
+    def __init__(self, layout: Layout, name: str, *, is_crowded: bool) -> None:
         self._layout = layout
         self._settings = read_settings(layout, name)
         asyncio.sslproto.SSLProtocol.max_size = MAX_RECORD_BYTES  # or each node costs 256 kB
-        self._service = Service(self._settings)
+        self._service = Service(self._settings, is_crowded=is_crowded)
         self._news = asyncio.Queue[tuple[Settings, socket.socket | None]]()
         self._news.put_nowait((self._settings, _listen(self._settings.entry)))
         self._failure: BaseException | None = None

@@ -24,7 +24,8 @@ from entlink.runtime.recorder.keeper import now_s
 from entlink.runtime.recorder.stores import Place
 from entlink.wire.queries import Answer, Failure, Question
 
-_NICENESS = 3
+_NICENESS, _CROWDED_NICENESS = 3, 13
+"""It is added to the writer's, so that a query gives way to orders."""
 
 
 class _Errand(Struct):
@@ -37,10 +38,11 @@ class _Errand(Struct):
 class Reader:
     """Make it before any thread of the recorder, and before its store is opened."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, *, is_crowded: bool) -> None:
+        niceness = _CROWDED_NICENESS if is_crowded else _NICENESS
         self._socket, theirs = socket.socketpair()
         with theirs:
-            self._pid = fork(name, partial(_serve, theirs))
+            self._pid = fork(name, partial(_serve, theirs, niceness))
         self._turn = asyncio.Lock()
         self._line: lines.Line | None = None
         self._reading: asyncio.Task[bytes] | None = None
@@ -68,9 +70,9 @@ class Reader:
         os.waitpid(self._pid, 0)
 
 
-def _serve(parent: socket.socket) -> None:
+def _serve(parent: socket.socket, niceness: int) -> None:
     linux.close_files_except(parent.fileno())
-    linux.give_way(_NICENESS)
+    linux.give_way(niceness)
     stream = parent.makefile("rb")
     while size := int.from_bytes(stream.read(4)):
         errand = msgpack.decode(stream.read(size), type=_Errand)

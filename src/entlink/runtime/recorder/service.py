@@ -52,12 +52,13 @@ log = logging.getLogger(__name__)
 
 
 class Service:
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, *, is_crowded: bool) -> None:
+        reader = partial(Reader, is_crowded=is_crowded)
         self.settings = settings
         self.keeper = Keeper(settings.place)
-        self._readers = Reader(f"{settings.name}.q"), Reader(f"{settings.name}.a")
+        self._readers = reader(f"{settings.name}.q"), reader(f"{settings.name}.a")
         """Operators do not wait behind applications."""
-        self._checker = Reader(f"{settings.name}.c")
+        self._checker = reader(f"{settings.name}.c")
         self._shift: tuple[Shipping, Following] | None = None
         self._has_tried = asyncio.Event()
 
@@ -176,7 +177,8 @@ class Service:
         if self._shift:
             shipping, following = self._shift
             with suppress(StoreError):
-                steps = shipping.hurry(request), following.catch_up(request.patience_s)
+                hurried = shipping.hurry(request, waits_for_backlogs=True)
+                steps = hurried, following.catch_up(request.patience_s)
                 refreshed, is_in_step = await asyncio.gather(*steps)
                 return replace(refreshed, is_in_step=is_in_step)
         why = self.health().trouble or "its store is not open"

@@ -43,9 +43,13 @@ DIALS_AT_ONCE, SLOW_DIAL_S = 16, 1
 REDIAL_S = 0.05, 2
 """The pause grows with the time for which the node has been away."""
 WARN_AFTER_S = 10
+BACKLOG_WAIT_S = 60
+"""A command waits so long for nodes that send as fast as they may."""
 MAX_QUERIES_A_NODE = 16
 MAX_UNSENT_BYTES = 32 << 20
 FULL_INBOX_BYTES = 4 << 20
+PRESSING_BYTES = recording.MAX_UNCONFIRMED_BYTES // 2
+"""With so much from one node it commits at once, and the node sends the other half meanwhile."""
 _BATCH = recording.line_of(recording.Batch(0, 0, b""))[:9]
 """The line of every batch begins so, and no other."""
 
@@ -64,6 +68,10 @@ class _Contact:
     failed_at_s: float = 0
     is_wanted: asyncio.Event = field(default_factory=asyncio.Event)
     is_garbled: bool = False
+    waiting_bytes: int = 0
+    """What it has sent since the last commit began."""
+    pressed_at_s: float = -math.inf
+    """When that was last much."""
     queries: int = 0
     ahead_s: int | None = None
     """How far its wall clock was ahead of this one at the last `Hurry`."""
@@ -121,15 +129,17 @@ class Shipping:
             self._contacts[node] = contact = _Contact(addresses[node])
             contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
 
-    async def hurry(self, request: lines.Refresh) -> lines.Refreshed:
+    async def hurry(
+        self, request: lines.Refresh, *, waits_for_backlogs: bool = False
+    ) -> lines.Refreshed:
         """Store all that these links' ends have."""
         self._hurries += 1
         try:
-            return await self._hurry(request)
+            return await self._hurry(request, waits_for_backlogs)
         finally:
             self._hurries -= 1
 
-    async def _hurry(self, request: lines.Refresh) -> lines.Refreshed:
+    async def _hurry(self, request: lines.Refresh, waits_for_backlogs: bool) -> lines.Refreshed:
         links, patience_s = request.links, request.patience_s
         wanted, began_s = None if links is None else set(links), time.monotonic()
         ends = self._contacts.keys() if links is None else {e for n in links for e in ends_of(n)}
@@ -167,6 +177,8 @@ class Shipping:
             }
             if len(late) < fewest:
                 fewest, until_s = len(late), time.monotonic() + patience_s
+            if late and waits_for_backlogs and time.monotonic() < began_s + BACKLOG_WAIT_S:
+                until_s = max(until_s, *(contacts[n].pressed_at_s + patience_s for n in late))
             if not late or time.monotonic() > until_s:
                 break
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
@@ -175,6 +187,8 @@ class Shipping:
         proof = await self._call(partial(Recorder.proof, ref=min(refs.values(), default=NEVER)))
         whys = {node: at.why_absent for node, at in contacts.items()}
         lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
+        busy = {node for node, at in contacts.items() if at.pressed_at_s >= began_s}
+        whys |= {node: whys[node] or "it is still sending its backlog" for node in busy}
         unanswered = {node: whys[node] or "it does not answer" for node in late | lost}
         return lines.Refreshed(unanswered, False, self._wall_s, proof)
 
@@ -229,7 +243,10 @@ class Shipping:
         if not isinstance(message, Query):
             self._inbox.append((node, contact, data))
             self._inbox_bytes += len(data)
-            if message or self._inbox_bytes > FULL_INBOX_BYTES:
+            contact.waiting_bytes += len(data)
+            if is_pressing := contact.waiting_bytes > PRESSING_BYTES:
+                contact.pressed_at_s = time.monotonic()
+            if message or is_pressing or self._inbox_bytes > FULL_INBOX_BYTES:
                 self._is_urgent.set()
             while self._inbox_bytes > FULL_INBOX_BYTES:
                 await asyncio.sleep(LEAST_COMMIT_GAP_S)
@@ -269,6 +286,8 @@ class Shipping:
             await wait_for(self._is_urgent, pause_s)
             self._is_urgent.clear()
             self._inbox_bytes, began_s = 0, time.process_time()
+            for contact in self._contacts.values():
+                contact.waiting_bytes = 0
             replies = await self._call(lambda core: core.commit(now_s()))
             took_s = time.process_time() - began_s
             if replies:

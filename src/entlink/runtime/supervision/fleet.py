@@ -46,7 +46,9 @@ At a still lower priority, any other busy program on the machine would starve th
 _THRONG_PER_CPU = 100
 """So many nodes would together starve their stations."""
 BACKGROUND_NICENESS = 3
-"""It is added to that of the nodes, so that a heavy program or query takes no CPU from an order."""
+"""It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
+RECORDER_NICENESS = 3
+"""A recorder can refuse no work, so on a crowded machine it comes before the nodes."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
@@ -367,10 +369,11 @@ class Fleet:
         usual = THRONG_NICENESS if nodes >= _THRONG_PER_CPU * self._cpus else NODE_NICENESS
         ends = Counter(end for link in self._network.links for end in ends_of(link) if end in here)
         hub_links, mains = ends.total() / self._cpus, dict[str, _Main]()
-        background = {self._network.simulated_processors, *self._network.recorders}
         for part, baton in batons.items():
             niceness = usual * machine.is_crowded
-            if part in background:
+            if part in self._network.recorders:
+                niceness = RECORDER_NICENESS
+            elif part == self._network.simulated_processors:
                 niceness += BACKGROUND_NICENESS
             elif is_hardware(part) or ends[part] >= hub_links:
                 niceness = 0

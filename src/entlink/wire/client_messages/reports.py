@@ -157,3 +157,5 @@ class Report(BaseEvent):
     wire_version: int = UNSTATED_WIRE_VERSION
     first_generations: dict[str, int] = {}
     """The first generation of each upgraded application that may have had a namesake."""
+    store_troubles: dict[str, str] = {}
+    """By record store: that the node has a backlog for it, or has lately dropped records."""
