@@ -59,7 +59,8 @@ def test_a_node_that_has_sent_all_it_may_waits_for_no_timer(tmp_path, monkeypatc
                     number += 1
                     records = [("a:b", order(100 * number + n)) for n in range(100)]
                     unconfirmed[number] = node.send(Batch(0, number, b"", records))
-                assert isinstance(stored := await node.hear(), Stored)
+                stored = await node.hear()
+                assert isinstance(stored, Stored)
                 unconfirmed = {n: size for n, size in unconfirmed.items() if n > stored.number}
 
     asyncio.run(play())
