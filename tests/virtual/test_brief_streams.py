@@ -6,6 +6,7 @@ from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.cost import cost_of
 from entlink.lab.virtual.search.sweep import sweep
+from entlink.link.history.replica import Replica
 from entlink.link.lead.lead import Lead
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
@@ -22,7 +23,7 @@ def with_slow_disks(which, seed=0):
 
 
 @ENDS
-@pytest.mark.parametrize(("which", "syncs"), [(QUICK, 4), (SLOW, 6)], ids=["quick", "slow"])
+@pytest.mark.parametrize(("which", "syncs"), [(QUICK, 6), (SLOW, 8)], ids=["quick", "slow"])
 def test_it_takes_few_syncs(requester, receiver, which, syncs):
     cluster = Cluster([which])
 
@@ -38,13 +39,13 @@ def test_it_takes_few_syncs(requester, receiver, which, syncs):
 
 
 @ENDS
-def test_on_a_quick_link_it_waits_for_one_sync(requester, receiver):
+def test_on_a_quick_link_it_waits_only_for_its_batch_and_its_seal(requester, receiver):
     cluster, waits_ms = with_slow_disks(QUICK), []
     for _ in range(9):
         run_to_end(cluster, order := cluster.app(requester).order(receiver, key(12, 1000)))
         waits_ms.append((order.outcome.at_ns - order.submitted_ns) / 1e6)
         cluster.run(0.05)
-    assert SYNC_MS < sorted(waits_ms)[4] < 2 * SYNC_MS
+    assert 2 * SYNC_MS < sorted(waits_ms)[4] < 3.5 * SYNC_MS
 
 
 @ENDS
@@ -99,13 +100,17 @@ def test_an_order_that_its_node_has_refused_is_not_measured_when_it_gets_through
     assert not [each for each in cluster.truth if isinstance(each, records.MeasuredBatch)]
 
 
-def test_the_seed_search_finds_a_holder_that_hears_of_a_seal_which_one_end_lacks(monkeypatch):
-    def seal_alone(lead, order, now):
-        seal(lead, order, now)
-        order.share_seal()
-        lead._end.changed(order, now)
+def test_the_seed_search_finds_a_holder_that_hears_of_a_seal_which_the_disks_lack(monkeypatch):
+    def is_sealed_or_firm(replica, order):
+        return (order.record.ended and not order.record.failure) or is_firm(replica, order)
+
+    def run_and_tell(lead, order, now):
+        run(lead, order, now)
+        if order.record.ended:
+            lead._end.changed(order, now)
 
     assert not [result for result in sweep(range(30), 1, "seals") if result.failures]
-    seal = Lead._seal
-    monkeypatch.setattr(Lead, "_seal", seal_alone)
+    is_firm, run = Replica.is_firm, Lead._run
+    monkeypatch.setattr(Lead, "_run", run_and_tell)
+    monkeypatch.setattr(Replica, "is_firm", is_sealed_or_firm)
     assert "contradiction" in (f.kind for r in sweep(range(600), 1, "seals") for f in r.failures)

@@ -41,7 +41,7 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.TakenOver, records.Rebased, records.Reserved
+        decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
         return {
             peer.Serve: self._on_serve,
             peer.Answer: self._on_answer,
@@ -56,7 +56,6 @@ class Follower:
                 end, end.replica.receive(said.fact), now
             ),
             records.Committed: self._on_committed,
-            records.OrderStopped: self._on_stopped,
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
             records.Found: self._on_found,
@@ -206,19 +205,6 @@ class Follower:
     def _on_closed(self, closed: records.GrantClosed, now: int) -> None:
         if order := self._end.replica.receive(closed):
             self._end.closed(order, closed.ceiling, now)
-
-    def _on_stopped(self, stopped: records.OrderStopped, now: int) -> None:
-        """A holder hears `complete` once both ends have the seal, which outlives either's crash."""
-        end, order = self._end, self._end.book.open.get(stopped.name)
-        is_lazy = order and not stopped.failure and end.replica.may_seal_lazily(order)
-        end.replica.receive(stopped)
-        if order and is_lazy:
-            order.share_seal()
-            end.watch.expect_fact(order, now)
-            if order.side == records.REQUESTER:
-                end.changed(order, now)
-            else:
-                end.peer.send(peer.Shared(order.name), Pace.TWICE)
 
     def _on_decision(self, fact: records.Fact, now: int) -> None:
         order = self._end.replica.receive(fact)

@@ -57,8 +57,6 @@ class LinkOrder(Struct, eq=False):
     """Whether the order is still on the short path of `node/service/flat.py`."""
     is_shared: bool = False
     """Whether a ticket or a herald has shown that the order may be acknowledged, safe or not."""
-    firm_stamp: int = 0
-    """That of the last opening or seal that both ends have, and that needs no disk yet."""
 
     # The order's pairs
     heralded: int = 0
@@ -197,10 +195,7 @@ class LinkOrder(Struct, eq=False):
         self.is_flat = False
 
     def share(self) -> None:
-        self.is_shared, self.firm_stamp = True, self.record.opened
-
-    def share_seal(self) -> None:
-        self.firm_stamp = self.record.revision
+        self.is_shared = True
 
     def fail(self, reason: Reason) -> None:
         """The lead calls this. The first reason stands, unless the record has a failure."""

@@ -79,11 +79,7 @@ class Steps:
 
     def _on_shared(self, shared: Shared, now: int) -> None:
         if order := self._end.book.open.get(shared.name):
-            if order.stored:
-                self._end.share(order, now)
-            else:
-                order.share_seal()
-                self._end.changed(order, now)
+            self._end.share(order, now)
 
     def on_acked(self, acked: Acked, now: int) -> None:
         if order := self._replica.receive(acked):

@@ -45,7 +45,7 @@ class Watch(metaclass=Slotted):
         self._expect(name, _WORK_NS, now)
 
     def expect_fact(self, order: LinkOrder, now: int) -> None:
-        """A measured order's opening or seal is synced with its next fact, unless that is late."""
+        """A brief order's opening is synced with its next fact, unless that is late."""
         self._expect(order, 2 * BRIEF_NS, now)
 
     def forget_sync(self) -> None:

@@ -29,8 +29,8 @@ _FAR = 4
 _FINE_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
 _IDLE_WAITING = 1 / 3
 """Even on an idle disk, one of a measured order's three syncs can wait for that of its outcomes."""
-_STEPS_A_BATCH = 3
-"""A measured order's last batch brings syncs for itself and the verdict, and the next order one."""
+_STEPS_A_BATCH = 4
+"""A measured order's last batch brings syncs for itself, the seal, the verdict and one opening."""
 
 
 class Delay(NamedTuple):

@@ -117,7 +117,7 @@ class WantSync(Struct, frozen=True, array_like=True, tag=37):
 
 
 class Shared(Struct, frozen=True, array_like=True, tag=38):
-    """The follower has its own client's order on a ticket, or the seal of one that it receives."""
+    """The follower has its own client's order on a ticket. Of any other it says `Accepted`."""
 
     name: str
 

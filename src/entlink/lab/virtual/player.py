@@ -52,6 +52,8 @@ class Habits(Struct, frozen=True):
     """Whether, after a kill, it takes over the orders that it can, and asks about the others."""
     saves_outcomes: bool = True
     """If not, after a kill it takes over even the measured orders that had ended."""
+    saves_cursors: bool = True
+    """If not, it takes its measured orders over by their names, as a repeat of their IDs does."""
     retries: bool = True
     """Whether it asks by placing them again, which is safe while the link has its history."""
     compute: float = 0
@@ -133,6 +135,9 @@ class QuirkyPlayer(Player):
         if not self.habits.resumes:
             notebook.cursors.clear()
             notebook.open.clear()
+        for name, cursor in notebook.cursors.items():
+            if not self.habits.saves_cursors and cursor.period is None:
+                notebook.cursors[name] = Cursor(name, cursor.peer)
         self.start(list(notebook.cursors.values()) if notebook.lives > 1 else None)
         for name, placed in list(notebook.open.items()):
             if name in notebook.cursors:

@@ -3,8 +3,7 @@
     down -> catching up -> serving
 
 An order is *shared* once its opening is safe, or it has a ticket and both memories have it. It is
-*firm* if it is safe, or lacks only such an opening, or a measured order's seal that both memories
-have. Its own clients wait for no more than that.
+*firm* if it is safe, or lacks only such an opening. Its own clients wait for no more than that.
 
 The log does not get the usual facts of a stored order one by one. It gets the order's record, just
 before the next sync or any other entry. So an order on a ticket is written once, with its verdict.
@@ -50,7 +49,6 @@ from entlink.wire.records import (
     Notes,
     OrderArchived,
     OrderOpened,
-    OrderStopped,
     RecordedVerdict,
     TicketFact,
     WindowsChanged,
@@ -172,7 +170,7 @@ class Replica:
 
     def is_firm(self, order: LinkOrder) -> bool:
         revision = order.record.revision
-        return revision <= self.safe_stamp or revision == order.firm_stamp
+        return revision <= self.safe_stamp or (order.is_shared and revision == order.record.opened)
 
     def stage(self, order: LinkOrder) -> Stage:
         safe_stamp = NEVER if order.is_shared else self.safe_stamp
@@ -317,7 +315,7 @@ class Replica:
                 self._log.want_sync(is_urgent=is_urgent)
 
     def hasten(self, pace: Pace = Pace.URGENT) -> None:
-        """Have both disks sync the openings and seals that would wait for a later fact."""
+        """Have both disks sync the openings that would wait for a later fact."""
         if self.await_all():
             self._channel.send(WantSync(), pace)
 
@@ -330,10 +328,6 @@ class Replica:
                 self.awaits_peer |= facts.there < count
                 self.make_safe(is_urgent=True)
         return has_any
-
-    def may_seal_lazily(self, order: LinkOrder) -> bool:
-        """Whether the seal is all that a disk may lack. Two memories then do, until the verdict."""
-        return rules.has_lost_nothing(order.record) and not order.stored and self.is_safe(order)
 
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
@@ -438,9 +432,5 @@ class Replica:
         elif not isinstance(fact, Noted | TicketFact | WindowsChanged):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
-        if type(fact) is OrderStopped and not fact.failure:
-            order = self.book.open.get(fact.name)
-            if order and self.may_seal_lazily(order):
-                return False
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return True

@@ -233,20 +233,13 @@ class Lead(metaclass=Slotted):
         ):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
             if order.vouched or not record.both_ends_restarted:
-                self._seal(order, now)
+                seal = records.OrderStopped(order.name, self._epochs.stamp(), None)
+                self._end.replica.publish(seal, self._end.replica.with_sync())
             elif self._end.clock.known:
                 self._end.alarms[self._expire, order] = self._end.clock.local_after(order.due)
         elif self._epochs.is_equipped():
             is_accepted = record.receiver_bases is not None or self._is_brief(order)
             self._serve(order, attended and is_accepted, now)
-
-    def _seal(self, order: LinkOrder, now: int) -> None:
-        end, seal = self._end, records.OrderStopped(order.name, self._epochs.stamp(), None)
-        if end.replica.may_seal_lazily(order):
-            end.replica.publish(seal, Pace.URGENT)
-            end.watch.expect_fact(order, now)
-        else:
-            self._decide(seal)
 
     def _is_brief(self, order: LinkOrder) -> bool:
         """In its first epoch, the follower accepts or refuses it before it gets its stream."""

@@ -1,4 +1,4 @@
-"""Draws faults at the steps of brief measured orders, whose openings and seals wait for no disk."""
+"""Draws faults at the steps of brief measured orders, whose openings wait for no disk."""
 
 from collections.abc import Iterator
 from random import Random
@@ -45,7 +45,8 @@ def with_brief_streams(rng: Random, case: Case) -> Case:
         strikes += (Strike(fault, moment) for fault in faults)
         at_s = max(fault.until_s for fault in faults) + _CALM_S
     own = {who: each for who, each in case.habits.items() if who[0] in (link.a, link.b)}
-    habits = rng.choice((own, dict.fromkeys(own, Habits())))
+    plain = rng.choice((Habits(), Habits(saves_outcomes=False, saves_cursors=False)))
+    habits = rng.choice((own, dict.fromkeys(own, plain), dict.fromkeys(own, plain)))
     case = replace(case, links=(link,), requests=tuple(requests), habits=habits)
     return outlasting(replace(case, retention_s=DEFAULT_RETENTION_S), strikes)
 
@@ -59,8 +60,10 @@ def _faults(
         return Fault(at_s - 0.001, action, target, round(log_uniform(rng, 0.002, 2), 4))
 
     ends = rng.sample((link.a, link.b), 2)
-    for node in ends[: rng.choice((0, 1, 1, 1, 2))]:
-        yield fault(rng.choice((*_CRASHES, "wipe" if node == fragile else "pause")), node)
+    is_blackout = rng.random() < 0.25
+    for node in ends if is_blackout else ends[: rng.choice((0, 1, 1, 1, 2))]:
+        action = rng.choice((*_CRASHES, "wipe" if node == fragile else "pause"))
+        yield fault("power_cut" if is_blackout else action, node)
     for action, chance in ("cut", 0.5), ("unlink", 0.1):
         if rng.random() < chance:
             yield fault(action, ">".join(rng.sample(ends, 2)))
