@@ -10,6 +10,13 @@ The holder waited for the first three, and for the seal at both disks in turn. S
 Outcomes must be on both disks before the hand-over, and the verdict before the receiver hears it. That is four syncs, and the holder need wait for only one. An order whose pairs take long must be acknowledged before them, which makes six.
 So **the 100 pairs of a link of 200 a second cannot get to four**, unless their answer waits half a second.
 
+## The seal is synced again
+
+The first change below was wrong, and we took it back. Its argument holds only for a holder that returns with its cursor. A power cut lost the seal and both last acknowledgements, so the order ran again, and [failed or had all its pairs voided](bugs/power-cut-loses-the-seal.md).
+We considered keeping the saving, and distrusting every record that has all its pairs. No new client could then take such an order over, and a receiver whose holder is gone would still be told that a fulfilled key is void. Only a disk can tell these cases apart.
+
+So a brief order takes six syncs and waits for two, and another takes eight and waits for three. Both disks sync the seal at once, where 0.5.0 had them take turns.
+
 ## What changed
 
 | Change | Why it is safe |
