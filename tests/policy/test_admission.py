@@ -312,7 +312,7 @@ def test_a_booking_that_the_gaps_keep_just_on_its_line_is_seldom_reviewed():
     for booking in list(policy.bookings.lines):
         policy.pace(booking, True, NOW)
     for _ in range(50):
-        policy.review(now := min(policy.review_at, NOW + SECOND))
+        policy.review(now := min(policy.review_at(), NOW + SECOND))
     assert now == NOW + SECOND
 
 

@@ -5,7 +5,8 @@ from random import Random
 import pytest
 
 from entlink.model.orders import Cause, Terms
-from entlink.policy.calendar import Claim, peak, steps
+from entlink.policy.calendar import peak, steps
+from entlink.policy.timeline import Claim, Timeline
 from tests.policy.test_admission import LASTING, NOW, job, policy_for
 
 
@@ -52,3 +53,17 @@ def test_a_standing_order_that_is_too_large_to_last_is_told_so_and_may_be_brief(
     offer = next(filter(None, refused.search))
     assert policy_for().admit(job(offer.terms), NOW).reason is None
     assert policy_for().admit(standing(1000), NOW).reason is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_timeline_finds_the_peak_that_a_walk_does(seed):
+    rng, claims = Random(seed), []
+    for _ in range(rng.choice([1, 30, 600])):
+        starts = rng.randrange(5000)
+        claims.append(Claim("a", rng.randrange(9), starts + rng.randint(1, 300), starts))
+    timeline = Timeline(claims)
+    for _ in range(50):
+        since, until = sorted(rng.sample(range(-10, 5500), 2))
+        level, at = timeline.highest(since, until)
+        assert level == timeline.at(at) == peak(claims, Claim("a", 0, until, since))[0]
+        assert since <= at < until

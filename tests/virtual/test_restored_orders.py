@@ -146,7 +146,9 @@ def test_a_refused_standing_order_gets_offers_that_can_be_ordered(node, peer, te
 
 
 @pytest.mark.parametrize("step", ["plan", "pace", "bound"])
-def test_a_fault_in_planning_costs_one_order_and_is_logged(step, monkeypatch, planning_faults):
+def test_a_fault_in_planning_costs_no_admitted_order_and_is_logged(
+    step, monkeypatch, planning_faults
+):
     works = getattr(Schedule, step)
 
     def breaks(self, job, *args):
@@ -159,7 +161,8 @@ def test_a_fault_in_planning_costs_one_order_and_is_logged(step, monkeypatch, pl
     terms = Terms("keep" if step == "bound" else "measure", 77, 0.9, 3000)
     orders = cluster.app("a").order("b", terms), cluster.app("a", "other").order("b", key(400))
     broken, other = run_to_end(cluster, *orders)
-    assert "catching_up" in broken and other == "fulfilled"
+    assert "catching_up" in broken if step == "plan" else broken == "fulfilled"
+    assert other == "fulfilled" and (orders[0].chance is None) == (step == "plan")
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
     planning_faults.clear()
 

@@ -399,7 +399,8 @@ class Admission(Schedule):
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         if self.slices.all:
-            job.spared = self.calendar.spared(job, shares.is_modest(flow), now)
+            claimed = self.calendar.claimed(now)
+            job.spared = self.calendar.spared(job, shares.is_modest(flow), claimed, now)
         entry, changes = self._place(job, plan, flow, keep, now)
         if job.window and self.queue.entries and entry.risk > LEAST_RISK and job.starts is None:
             entry, changes = self._place_first(entry, keep, now) or (entry, changes)

@@ -88,7 +88,7 @@ def restored(schedule: Schedule, job: Job, now: int) -> BookingLine:
     if not (first := job.reservation and job.reservation.part):
         whole_ns = _limit(job, plan, job.submitted)
         first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
-    line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
+    line = _line(job, plan, job.remaining + job.unsure, _limit(job, plan, now), math.inf, now)
     line.booked = min(line.booked, first)
     if (
         line.booked > 1 - schedule.bookings.booked - schedule.standing.part

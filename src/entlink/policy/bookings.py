@@ -116,7 +116,7 @@ class Bookings:
         self.part = part
 
     def count(self, job: Job, attended: bool, now: int) -> None:
-        """Count the job's new pairs. What an absence or an outage has cost it is not owed."""
+        """Count the job's new pairs. It gives up time only for those that cannot be lost."""
         line = self.lines[job]
         if not (attended and line.attended):
             line.counted = line.expected = max(now, line.starts)
@@ -129,8 +129,9 @@ class Bookings:
             line.heard_at = now
         line.made, job.batch_ns = job.made, _shortened(job.batch_ns, batch_ns(job, now))
         line.need = job.remaining / max(line.ends - line.counted, MS)
-        if line.need * 1.01 < line.booked * self.rate_of(job):
-            line.booked = line.need / self.rate_of(job)
+        may_need = (job.remaining + job.unsure) / max(line.ends - line.counted, MS)
+        if may_need * 1.01 < line.booked * self.rate_of(job):
+            line.booked = may_need / self.rate_of(job)
         if not 0.75 < (weight := self._weight(job)) / (line.weighed or math.inf) < 1.1:
             line.weighed = weight
         if job.made >= job.owed_until or not (attended and job.remaining):

@@ -18,13 +18,16 @@ from entlink.policy.entries import Entry
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import Queue
-from entlink.policy.windows import Claim, Slice, Slices
+from entlink.policy.timeline import Claim
+from entlink.policy.windows import Resource, Slice, Slices
 
 LENT_NS = 30 * SECOND
 """All flows together may borrow the whole reserve for this long, or a part of it for longer."""
 FOR_SMALL_FLOWS = 0.125
 """Beside the reserve, large flows leave this part of it again, for small flows' long orders."""
 _SURE = 0.9
+_DIGITS = 12
+"""Sums of windows are rounded, so that those that cancel out leave nothing."""
 _LONG_LOANS = 0.25
 """Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
 _NO_ROOM = Quote(0.0, Reason.OVER_SHARE, cause=Cause.RESERVE)
@@ -129,24 +132,59 @@ class Calendar:
                 parts.append((entry.job, entry.work.time[0] / for_ns, entry.expires))
         return parts
 
-    def times(self, span: Claim, over_ns: int, now: int, own: Slice | None = None) -> list[Claim]:
-        """The claims on the span's time. A window stands for its orders, unless it is the `own`."""
-        near = [each for each in self._slices.near() if each is not own]
-        return self._slices.claims("part", now, span.ends, own) + [
+    def _times(self, over_ns: int, now: int, own: Slice | None = None) -> list[Claim]:
+        """The orders' claims on the time. A window stands for its orders, but not the `own`."""
+        near = self._slices.near
+        return [
             Claim(job.flow, part, max(int(ends), now + 1))
             for job, part, ends in self._promises(now, over_ns)
-            if job.window not in near
+            if job.window is own or job.window not in near
         ]
+
+    def times(self, span: Claim, over_ns: int, now: int) -> list[Claim]:
+        """All the claims on the span's time."""
+        return self._slices.claims("part", span.ends) + self._times(over_ns, now)
+
+    def holds(self, span: Claim, longer_ns: int) -> list[Claim]:
+        """All the claims on the span's qubits."""
+        return self._holds(longer_ns) + self._slices.claims("qubits", span.ends)
+
+    def _peak(
+        self, of: Resource, claims: list[Claim], span: Claim, but: Slice | None = None
+    ) -> tuple[float, float]:
+        """The `peak` of these claims together with the windows'."""
+        slices = self._slices
+        if not (slices.all and slices.any_before(span.ends)):
+            return peak(claims, span)
+        if but and but in slices.all:
+            left_out = slices.claim(of, but)
+            claims = [*claims, left_out._replace(amount=-left_out.amount)]
+        at, peaks = span.starts, []
+        for length_ns, own, others in steps(claims, span):
+            more = slices.peak(of, span.flow, at, at := at + length_ns)
+            peaks.append((round(own + more[0], _DIGITS), round(others + more[1], _DIGITS)))
+        return max(peaks, key=sum, default=(0, 0))
+
+    def claimed(self, now: int) -> dict[Slice, float]:
+        """How much of each window's part its long orders have taken, if it has any."""
+        parts: dict[Slice, float] = {}
+        for job, part, _ in self._promises(now, BOOKING_NS):
+            if window := job.window:
+                parts[window] = min(parts.get(window, 0) + part, window.part)
+        return parts
 
     def unclaimed(self, window: Slice, now: int) -> float:
         """What the window's long orders have left of its part."""
-        parts = [part for job, part, _ in self._promises(now, BOOKING_NS) if job.window is window]
-        return max(window.part - sum(parts), 0)
+        return window.part - self.claimed(now).get(window, 0)
 
-    def holds(
-        self, span: Claim, longer_ns: int, now: int, *new: Entry, own: Slice | None = None
-    ) -> list[Claim]:
-        """The claims on its qubits: of slow holds, and of orders that will hold for longer.
+    def all_unclaimed(self, claimed: dict[Slice, float]) -> float:
+        """The same for all the near windows together."""
+        near = self._slices.near
+        taken = sum([part for window, part in claimed.items() if window in near])
+        return round(self._slices.near_part - taken, _DIGITS)
+
+    def _holds(self, longer_ns: int, *new: Entry) -> list[Claim]:
+        """The claims on the qubits: of slow holds, and of orders that will hold for longer.
 
         A group keeps the set of only one round, and rationed orders take turns. So each counts
         once, with its largest claim.
@@ -162,18 +200,17 @@ class Calendar:
                 claim = Claim(entry.job.flow, count, entry.expires + int(plan.kept_ns))
                 sets.append((plan.is_rationed or entry.job.group, claim))
         largest = {kin: claim for kin, claim in sorted(sets, key=lambda s: s[1][1:]) if kin}
-        claims = [claim for kin, claim in sets if not kin] + [*largest.values()]
-        return claims + self._slices.claims("qubits", now, span.ends, own)
+        return [claim for kin, claim in sets if not kin] + [*largest.values()]
 
     def booked(self, job: Job, now: int) -> tuple[float, float]:
         """The parts that the job's flow and the others have booked before its deadline."""
         span = Claim(job.flow, 0, max(job.deadline, now + 1), now)
-        return peak(self.times(span, NEVER, now, job.window), span)
+        return self._peak("part", self._times(NEVER, now, job.window), span, job.window)
 
     def held(self, job: Job, longer_ns: int, after_ns: int, now: int) -> int:
         """The most qubits that such holds take, from so soon until the job's deadline."""
         span = Claim("", 0, max(job.deadline, now + after_ns + 1), now + after_ns)
-        return round(sum(peak(self.holds(span, longer_ns, now, own=job.window), span)))
+        return round(sum(self._peak("qubits", self._holds(longer_ns), span, job.window)))
 
     def has_time(self, job: Job, part: float, ends: int, now: int) -> bool:
         reserve, new = self._reserve, Claim(job.flow, part, ends, now)
@@ -200,14 +237,14 @@ class Calendar:
 
         def held(longer_ns: int, since: int) -> tuple[float, float]:
             span = Claim(entry.job.flow, 0, entry.expires + int(plan.kept_ns), since)
-            return peak(self.holds(span, longer_ns, now, entry), span)
+            return self._peak("qubits", self._holds(longer_ns, entry), span)
 
         if plan.kept_ns > LENT_NS:
             own, others = held(LENT_NS, now + LENT_NS)
             lent = _LONG_LOANS * (own < qubits * reserve * _LONG_LOANS + 1)
             if holds_too_many(qubits, own + others, 0, reserve * (1 - lent)):
                 return False
-        if self._slices.near() or any(each.plan.is_rationed for each in self._queue.entries):
+        if self._slices.near or any(each.plan.is_rationed for each in self._queue.entries):
             return not holds_too_many(qubits, *held(BRIEF_HOLD_NS, now), reserve)
         return plan.kept_ns <= NEWCOMER_WAITS_NS or not holds_too_many(
             qubits, *held(NEWCOMER_WAITS_NS, now + NEWCOMER_WAITS_NS), reserve
@@ -224,7 +261,7 @@ class Calendar:
             [each for each in claims if each.flow == new.flow and each.ends > new.starts]
             for claims in (
                 self.times(new, BOOKING_NS, now),
-                self.holds(new, NEWCOMER_WAITS_NS, now),
+                self.holds(new, NEWCOMER_WAITS_NS),
             )
         )
         for own, amount, most in (
@@ -269,21 +306,20 @@ class Calendar:
 
     # Windows
 
-    def spared(self, job: Job, is_modest: bool, now: int) -> float:
+    def spared(self, job: Job, is_modest: bool, claimed: dict[Slice, float], now: int) -> float:
         """The part of its time that a queued job leaves to windows, other than its own.
 
         A short job leaves less or none, as far as their orders could wait for it. In case their
         first is tight, a flood has that excuse only for two jobs, which are likely to be in time.
         """
-        limit, near = (
-            max(job.deadline - now, 1),
-            [s for s in self._slices.near() if s is not job.window],
-        )
-        part = sum([self.unclaimed(each, now) for each in near])
+        limit, own = max(job.deadline - now, 1), job.window
+        part, near_part = self.all_unclaimed(claimed), self._slices.near_part
+        if own and own in self._slices.near:
+            part, near_part = part - own.part + claimed.get(own, 0), near_part - own.part
+        part = max(round(part, _DIGITS), 0)
         if limit > NEWCOMER_WAITS_NS:
-            claims = self._slices.claims("part", now, job.deadline, job.window)
-            most = sum(peak(claims, Claim("", 0, job.deadline, now)))
-            return min(part + max(most - sum([each.part for each in near]), 0), 1)
+            most = sum(self._peak("part", [], Claim("", 0, job.deadline, now), own))
+            return min(part + max(round(most - near_part, _DIGITS - 1), 0), 1)
         is_sure = job.terms.confidence >= _SURE  # Any other may well run on until its deadline.
         if not (part and (is_modest or (is_sure and len(self._queue.entries) < 2))):
             return min(part, 1)
@@ -297,13 +333,13 @@ class Calendar:
         terms, free = job.terms, self.unclaimed(window, now)
         if plan.kept_ns > BRIEF_HOLD_NS:
             span = Claim(job.flow, 0, now + 1, now)
-            held, _ = peak(self.holds(span, BRIEF_HOLD_NS, now, own=window), span)
+            held, _ = self._peak("qubits", self._holds(BRIEF_HOLD_NS), span, window)
             if held + plan.most_held > window.qubits:
                 return False
         if part:
             ends = now + terms.period_ns * terms.periods if terms.periods else job.deadline
             free -= sum([each for at, each in window.spent.items() if at > now])
-            return part <= free and ends <= window.ends + self._slices.lag_ns(now)
+            return part <= free and ends <= window.ends + self._slices.lag_ns
         needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
         return now + needs_ns <= job.deadline
 
@@ -314,7 +350,7 @@ class Calendar:
 
         A window borrows nothing, as another could follow at once.
         """
-        lag_ns, reserve = self._slices.lag_ns(now), self._reserve
+        lag_ns, reserve = self._slices.lag_ns, self._reserve
         claim = Claim(new.flow, new.part, new.ends + lag_ns, max(new.starts + lag_ns, now))
         length_ns, qubits = claim.ends - claim.starts, self._queue.held.qubits
         share = limits.max_share if limits else 1.0
@@ -333,7 +369,7 @@ class Calendar:
             ends = min(claim.ends + reach_ns, now + MAX_AHEAD_MS * MS)
             within = Claim(new.flow, 0, ends, max(claim.starts - reach_ns, now))
             times = self.times(within, NEWCOMER_WAITS_NS, now), lacks_time
-            checks = times, (self.holds(within, BRIEF_HOLD_NS, now), lacks_qubits)
+            checks = times, (self.holds(within, BRIEF_HOLD_NS), lacks_qubits)
             if (nearest := _nearest_start(claim, within, checks)) is not None:
                 break
         quote = self.beyond_limits(claim, new.qubits, length_ns, limits, now) if limits else None

@@ -34,6 +34,8 @@ class Job(Struct, eq=False):
     """A ticket spares the order this wait for the disks, unless its grant is held back."""
     made: int = 0
     """The pairs that a measured order has had, the lost ones included."""
+    unsure: int = 0
+    """Those of them that an end may yet report lost."""
     returns_by: int = -NEVER
     """After an epoch starts, a stored job's place is kept for its readers until this time."""
     is_suspended: bool = False

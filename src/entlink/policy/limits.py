@@ -12,7 +12,7 @@ from entlink.policy.job import Job
 from entlink.policy.margins import TIGHT
 from entlink.policy.plans import NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
-from entlink.policy.windows import Claim
+from entlink.policy.timeline import Claim
 
 LEAST_CHANCE = 0.01
 """Whatever its confidence, no order is admitted below this chance."""

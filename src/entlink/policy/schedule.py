@@ -100,7 +100,6 @@ class Schedule(ABC):
     def is_idle(self) -> bool:
         return not (self.queue.entries or self.standing.bookings or self.bookings.active)
 
-    @property
     def review_at(self) -> int:
         """When to call `review`. A booking that has the link to itself needs no instalments."""
         bookings, queue = self.bookings, self.queue
@@ -175,10 +174,11 @@ class Schedule(ABC):
     def set_windows(self, slices: list[Slice], now: int) -> None:
         """Later orders must leave these their time within the long jobs that are already queued."""
         self.slices.set(slices)
-        for entry in self.queue.entries:
-            if (more := self.calendar.spared(entry.job, True, now) - entry.job.spared) > 0:
+        claimed = self.calendar.claimed(now)
+        for entry in [entry for entry in self.queue.entries if now < entry.expires]:
+            if (more := self.calendar.spared(entry.job, True, claimed, now) - entry.job.spared) > 0:
                 entry.job.spared, entry.keep = entry.job.spared + more, entry.keep + more
-                entry.kept_ns += more * max(entry.expires - now, 0)
+                entry.kept_ns += more * (entry.expires - now)
 
     def use_window(self, job: Job, window: Slice, now: int) -> None:
         """A job that does not fit is judged as any other. One that does is within its share."""
@@ -335,9 +335,9 @@ class Schedule(ABC):
             return 0
         return math.ceil((free_at + rhythm.lead_ns - job.starts) / rhythm.period_ns + self.reserve)
 
-    def recount(self, job: Job, remaining: int, made: int) -> None:
+    def recount(self, job: Job, remaining: int, made: int, unsure: int = 0) -> None:
         """A measured job has had more pairs, or has lost some. Call `pace` next."""
-        job.remaining, job.made = remaining, made
+        job.remaining, job.made, job.unsure = remaining, made, unsure
 
     def retime(self, job: Job, delays: Delays) -> None:
         """The job's next grants allow for these delays."""
@@ -360,6 +360,7 @@ class Schedule(ABC):
         if job in self.bookings.lines:
             self.count_gap(now)
             self._count(job, attended, now)
+            self._book_lost_time(job, now)
         elif (entry := self.queue.by_job.get(job)) and job.remaining != entry.counted:
             self.queue.progressed(entry, 0, now)
             if not job.remaining:
@@ -369,12 +370,20 @@ class Schedule(ABC):
         self.bookings.count(job, attended, now)
         self._share_out(now)
 
+    def _book_lost_time(self, job: Job, now: int) -> None:
+        """A booking that is catching up in unpromised time keeps that from later orders."""
+        line, rate = self.bookings.lines[job], self.bookings.rate_of(job)
+        if line.booked * rate * 1.01 < line.need <= line.pace * 1.01 and not job.limits:
+            part = min(line.need, line.pace) / rate
+            if part - line.booked <= self.room_for(job, now):
+                line.booked = part
+
     def _share_out(self, now: int) -> None:
         """Beyond what they booked, bookings are owed only time that no queued job was promised."""
         queue, bookings, reserve = self.queue, self.bookings, self.reserve
         part, most = bookings.part, self.standing.free * bookings.speed - reserve
-        if self.slices.all:
-            most -= sum([self.calendar.unclaimed(each, now) for each in self.slices.near()])
+        if self.slices.near:
+            most -= self.calendar.all_unclaimed(self.calendar.claimed(now))
         most = max(most, bookings.booked + reserve / 8)
         bookings.share_out(min(most, part))
         before, part = queue.claims(now), bookings.part

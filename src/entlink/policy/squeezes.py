@@ -95,6 +95,8 @@ def squeezing(
     changes, ahead = [], queue.ahead(1, now)
     for position, entry in enumerate(queue.entries):
         ahead = plus(ahead, entry.time) if position else ahead
+        if entry.expires <= now:  # It has nothing left to lose, or to pay with.
+            continue
         claims = before[position], after[position]
         ends = plus(ahead, claims[0]), plus(ahead, claims[1])
         if entry.in_a_gap or entry in queue.timed:

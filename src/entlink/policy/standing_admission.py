@@ -8,9 +8,10 @@
 """
 
 import math
+from bisect import bisect
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -198,10 +199,9 @@ def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -
     if is_over_share := cause in (Cause.RESERVE, Cause.SHARE):
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
-        parts = (n / 64 for n in range(math.floor(schedule.room_for(job, now) * 64), 0, -1))
-        most = next(
-            (p for p in parts if schedule.calendar.has_time(job, p, now + for_ns, now)), 0.0
-        )
+        parts = [n / 64 for n in range(math.floor(schedule.room_for(job, now) * 64), 0, -1)]
+        has_time = partial(schedule.calendar.has_time, job, ends=now + for_ns, now=now)
+        most = [*parts, 0.0][bisect(parts, False, key=has_time)]
         job.search = _search(schedule.link, schedule.rate, terms, job.delays, most)
     most = most_for_standing(for_ns, schedule.reserve)
     if cause is Cause.RESERVE and not _share(schedule.calibrated, 1.0, terms, job.delays, most):

@@ -6,13 +6,14 @@ while they would be over in time anyway, so a window that is not used costs them
 """
 
 from bisect import bisect
-from collections.abc import Callable
+from collections import defaultdict
 from dataclasses import dataclass, field
 from operator import attrgetter
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal
 
 from entlink.model.allowance import Meter
 from entlink.model.time import NEVER, SECOND
+from entlink.policy.timeline import Claim, Timeline
 
 if TYPE_CHECKING:
     from entlink.policy.shares import Flow
@@ -21,14 +22,7 @@ _AHEAD_NS = SECOND
 """Short orders allow for a window so long before its start, and for deadlines of this length."""
 _REMEMBERED_NS = 900 * SECOND
 _STARTS = attrgetter("starts")
-
-
-class Claim(NamedTuple):
-    flow: str
-    amount: float
-    """A part of the link's time, or a number of its qubits."""
-    ends: int
-    starts: int = -NEVER
+Resource = Literal["part", "qubits"]
 
 
 @dataclass(slots=True, eq=False)
@@ -57,58 +51,82 @@ class Slice:
 
 
 class Slices:
+    """The policy reads no clock. The lead calls `set_clock` before each step of planning.
+
+    A question about all windows costs about as much as one about a few, except for `claims`.
+    """
+
     def __init__(self) -> None:
-        self.all: list[Slice] = []
-        self.wall_ns: Callable[[], int] = int
-        self._coming: list[Slice] = []  # by their starts
-        self._near: list[Slice] = []
-        self._since = self._until = 0  # Between these times, those two lists hold.
-        self._lag = 0, 0
+        self.all: dict[Slice, None] = {}
+        self.near: dict[Slice, None] = {}
+        """Those that are open or about to be."""
+        self.near_part = 0.0
+        self.wall_ns = self.lag_ns = 0
+        """The wall clock's time, and how far that is behind the link's."""
+        self._coming: list[Slice] = []  # Those that are not over, by their starts.
+        self._tight: set[Slice] = set()  # Those near ones that have had tight orders.
+        self._first_end = 0
+        self._since = self._until = 0  # Between these times, none comes near or ends.
+        self._timelines: dict[Resource, tuple[Timeline, dict[str, Timeline]]] = {}
 
     def set(self, slices: list[Slice]) -> None:
-        self.all, self._coming, self._near, self._until = slices, [], [], -NEVER
+        self.all, self._timelines = dict.fromkeys(sorted(slices, key=_STARTS)), {}
+        self._sort_out()
 
-    def lag_ns(self, now: int) -> int:
-        """How far the wall clock is behind the link's. One judgement uses one value."""
-        if self._lag[0] != now:
-            self._lag = now, now - self.wall_ns()
-        return self._lag[1]
+    def set_clock(self, wall_ns: int, now: int) -> None:
+        """Only a start, an end or a jump costs a search."""
+        self.wall_ns, self.lag_ns = wall_ns, now - wall_ns
+        if not self._since <= wall_ns < self._until:
+            self._sort_out()
 
-    def claims(
-        self, of: Literal["part", "qubits"], now: int, until: int, but: Slice | None = None
-    ) -> list[Claim]:
-        """Those of the windows between these two times on the link's clock."""
-        if not self.all:
-            return []
-        self.near()
-        lag_ns = self.lag_ns(now)
-        some = self._coming[: bisect(self._coming, until - lag_ns, key=_STARTS)]
-        return [
-            Claim(each.flow, getattr(each, of), each.ends + lag_ns, each.starts + lag_ns)
-            for each in some
-            if each is not but
-        ]
+    def _sort_out(self) -> None:
+        wall = self.wall_ns
+        self._coming = coming = [each for each in self.all if wall < each.ends]
+        near = coming[: bisect(coming, wall + _AHEAD_NS, key=_STARTS)]
+        self.near, self.near_part = dict.fromkeys(near), sum([each.part for each in near])
+        self._tight = {each for each in near if each.tightest_ns < _AHEAD_NS}
+        self._first_end = min([each.ends for each in near or coming[:1]], default=NEVER)
+        next_near = coming[len(near)].starts - _AHEAD_NS if len(near) < len(coming) else NEVER
+        self._since, self._until = wall, min(self._first_end, next_near)
 
-    def near(self) -> list[Slice]:
-        """Those that are open or about to be. Only a start, an end or a jump costs a search."""
-        if self.all and not self._since <= (wall := self.wall_ns()) < self._until:
-            self._coming = sorted([each for each in self.all if wall < each.ends], key=_STARTS)
-            self._near = self._coming[: bisect(self._coming, wall + _AHEAD_NS, key=_STARTS)]
-            times = [each.ends for each in self._near]
-            times += [each.starts - _AHEAD_NS for each in self._coming[len(self._near) :][:1]]
-            self._since, self._until = wall, min(times, default=NEVER)
-        return self._near
+    def claim(self, of: Resource, window: Slice) -> Claim:
+        """On the link's clock."""
+        lag_ns = self.lag_ns
+        return Claim(window.flow, getattr(window, of), window.ends + lag_ns, window.starts + lag_ns)
+
+    def claims(self, of: Resource, until: int, but: Slice | None = None) -> list[Claim]:
+        """Those of the windows from now until that time on the link's clock."""
+        some = self._coming[: bisect(self._coming, until - self.lag_ns, key=_STARTS)]
+        return [self.claim(of, each) for each in some if each is not but]
+
+    def any_before(self, until: int) -> bool:
+        return bool(self._coming) and self._coming[0].starts < until - self.lag_ns
+
+    def peak(self, of: Resource, flow: str, since: int, until: int) -> tuple[float, float]:
+        """What the flow's windows and the others have when they have most together."""
+        if of not in self._timelines:
+            claims = [Claim(s.flow, getattr(s, of), s.ends, s.starts) for s in self.all]
+            by_flow = defaultdict[str, list[Claim]](list)
+            for claim in claims:
+                by_flow[claim.flow].append(claim)
+            self._timelines[of] = Timeline(claims), {f: Timeline(c) for f, c in by_flow.items()}
+        together, of_flows = self._timelines[of]
+        total, at = together.highest(since - self.lag_ns, until - self.lag_ns)
+        own = of_flows[flow].at(at) if flow in of_flows else 0.0
+        return own, total - own
 
     def ends_in_ns(self) -> list[int]:
-        """How soon the open windows end, or else the next."""
-        return [each.ends - self.wall_ns() for each in self.near() or self._coming[:1]]
+        """How soon the first open window ends, or else the next, if there is any."""
+        return [self._first_end - self.wall_ns] if self._coming else []
 
     def tightest_ns(self) -> int:
         """The shortest deadline that the open windows' next orders may have."""
-        wall = self.wall_ns()
-        return min([s.tightest_ns if wall < s.tight_until else _AHEAD_NS for s in self.near()])
+        recent = [each.tightest_ns for each in self._tight if self.wall_ns < each.tight_until]
+        return min(recent, default=_AHEAD_NS)
 
     def note(self, window: Slice, deadline_ns: int) -> None:
-        if deadline_ns <= window.tightest_ns or self.wall_ns() >= window.tight_until:
+        if deadline_ns <= window.tightest_ns or self.wall_ns >= window.tight_until:
             window.tightest_ns = min(deadline_ns, _AHEAD_NS)
-            window.tight_until = self.wall_ns() + _REMEMBERED_NS
+            window.tight_until = self.wall_ns + _REMEMBERED_NS
+            if deadline_ns < _AHEAD_NS:
+                self._tight.add(window)

@@ -1,6 +1,5 @@
 """The lead's answers to new orders and quotes."""
 
-import logging
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -11,6 +10,7 @@ from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.guard import DEFECT, UNPLANNABLE
 from entlink.link.lead.offers import Search
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
@@ -36,8 +36,6 @@ _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
 _LOOK_AGAIN_NS = 2 * MS
 _UNUSED_NS = 5 * SECOND
-_log = logging.getLogger("entlink.policy")
-_UNPLANNABLE = Quote(0.0, Reason.CATCHING_UP, retry_after_ms=1000.0)
 _Step = Callable[[LinkOrder, int], None]
 _Result = TypeVar("_Result")
 
@@ -48,6 +46,7 @@ class Admissions:
         self.policy, self.timings = self.reservations.policy, self.reservations.timings
         self._end = end
         self._epochs = epochs
+        self._guard = self.reservations.guard
         self._backlogs = Backlogs(end.book)
         self._expire, self._advance = expire, advance
         self._track_record = self.reservations.track_record
@@ -111,7 +110,7 @@ class Admissions:
             return
         del self._in_line[ticket.name]
         if isinstance(work, Search):  # When its time is up, the refusal has the offers so far.
-            if not is_late and now < work.until and work.step():
+            if not is_late and now < work.until and self._guarded(ticket, now, work.step) is True:
                 self._put_off(request, work, now, work.until)
                 return
             self._answer(ticket, limits.bounded(work.quote), now)
@@ -121,8 +120,8 @@ class Admissions:
             self._answer(ticket, end.host.line.refusal(ticket, now), now)
         elif not (work and (step := self._guarded(ticket, now, next, work.steps, None))):
             self._take(request, now, work)
-        elif step is _UNPLANNABLE:
-            self._answer(ticket, _UNPLANNABLE, now)
+        elif step is UNPLANNABLE:
+            self._answer(ticket, UNPLANNABLE, now)
         else:
             self._put_off(request, work, now)
             return
@@ -195,7 +194,7 @@ class Admissions:
     def bound_late(self, order: LinkOrder, herald: Herald, now: int) -> None:
         """This end has fenced the grant, or an acknowledgement has overtaken the herald."""
         job = self._job(order.record.ticket, order.due, now)
-        self.policy.holds(job, herald.halves, herald.bound_at)
+        self._guard.run(order.name, now, self.policy.holds, job, herald.halves, herald.bound_at)
 
     def make_room_for_tests(self, fidelity_loss: float, now: int) -> None:
         """A memory that is full makes few test pairs, so a recovery would go unseen for long.
@@ -274,9 +273,9 @@ class Admissions:
         for job in dict.fromkeys([*self.policy.lobby.waits, *self._waiting]):
             wait = self.policy.lobby.waits.get(job)
             if job not in self._waiting:
-                self.policy.remove(job, link_now)
+                self._guard.run(job.flow, now, self.policy.remove, job, link_now)
             elif not wait or self._trouble(self._waiting[job].ticket, now):
-                self.policy.remove(job, link_now)
+                self._guard.run(job.flow, now, self.policy.remove, job, link_now)
                 self._take(self._waiting.pop(job), now)
             elif has_room or wait.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
@@ -298,7 +297,14 @@ class Admissions:
         """The order's record is its answer. On a ticket, the lead arms it at once."""
         end, ticket = self._end, request.ticket
         self.reservations.lapse_vacated()
-        planned = self.policy.grant(job, link_now) if ticket.terms.mode == "keep" else None
+        planned = None
+        if ticket.terms.mode == "keep":
+            first = self._guard.run(ticket.name, now, self.policy.grant, job, link_now)
+            if first is DEFECT:
+                self.reservations.rebuild(now)
+                self._answer(ticket, UNPLANNABLE, now)
+                return
+            planned = first
         used = end.tickets.use(request, planned[0] if planned else 0, now)
         if planned and planned[0]:
             grant, slot = self._epochs.grant(0, planned[0], used and used[1:]), planned[1]
@@ -316,7 +322,7 @@ class Admissions:
         known = OrderOpened(record)
         pace = Pace.TWICE if used else end.replica.with_sync(request.deadline - link_now)
         order = end.replica.admit(known, pace, Serve(known, slot) if slot else None)
-        self.reservations.admitted(order, job, link_now)
+        self.reservations.admitted(order, job, link_now, now)
         if not order.stored:
             self._backlogs.admitted(order)
         order.far.expect_reader()
@@ -353,12 +359,10 @@ class Admissions:
         self, ticket: Ticket, now: int, step: Callable[..., _Result], *args: object
     ) -> _Result | Quote:
         """A defect in planning one order refuses that order, and the policy is rebuilt."""
-        try:
-            return step(*args)
-        except Exception:
-            _log.exception("order %s is refused, as it could not be planned", ticket.name)
+        if (result := self._guard.run(ticket.name, now, step, *args)) is DEFECT:
             self.reservations.rebuild(now)
-            return _UNPLANNABLE
+            return UNPLANNABLE
+        return result
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end

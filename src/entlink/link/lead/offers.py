@@ -1,6 +1,5 @@
 """A refusal's search for counter-offers, which can take too long for one turn."""
 
-import logging
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -9,7 +8,6 @@ from entlink.model.orders import CounterOffer, Quote, Terms
 from entlink.model.time import MS
 
 _LONGEST_NS = 250 * MS
-_log = logging.getLogger("entlink.policy")
 
 
 class Search:
@@ -27,8 +25,5 @@ class Search:
             if offer := next(self._steps):
                 self.quote = replace(self.quote, counter_offers=(*self.quote.counter_offers, offer))
         except StopIteration:
-            return False
-        except Exception:
-            _log.exception("a counter-offer could not be planned")
             return False
         return True

@@ -5,15 +5,14 @@ other order is judged. Whenever the policy changes a reservation, the change is 
 so no disk has a later admission without it.
 """
 
-import logging
 from collections.abc import Callable
-from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.guard import DEFECT, Guard
 from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.timing import Timings
 from entlink.link.lead.track_record import TrackRecord
@@ -37,10 +36,8 @@ _RETURN_WITHIN_NS = 2 * SECOND
 _SAME_BATCH_NS = 20 * MS
 """A batch's syncs and acknowledgements come within this time, and tell the policy nothing new."""
 _TRIES_EVERY_NS = 250 * MS
-"""An order whose qubits were promised to others asks for them this often."""
-_log = logging.getLogger("entlink.policy")
+"""An order whose qubits were promised to others, or that met a defect, asks again this often."""
 _Step = Callable[[LinkOrder, int], None]
-_Result = TypeVar("_Result")
 
 
 class Reservations:
@@ -52,7 +49,8 @@ class Reservations:
         self.timings = Timings(end)
         self.short_orders = self.timings.short_orders
         self.track_record = TrackRecord()
-        self.windows = LeadWindows(end, epochs, self.policy, self.are_restored)
+        self.guard = Guard(end, self.policy.slices, self._rebuild_if_spoilt)
+        self.windows = LeadWindows(end, epochs, self.policy, self.guard, self.are_restored)
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -63,7 +61,6 @@ class Reservations:
         self._left = left
         self._pacing = Pacing(end.alarms, advance)
         self._is_restored = False  # in this epoch
-        self._is_spoilt = False
         self._paced: tuple[Job, int, int, bool] | None = None
         self._paced_at = 0
         self._awaited: set[LinkOrder] = set()  # Their readers have yet to return in this epoch.
@@ -80,10 +77,12 @@ class Reservations:
 
     def are_restored(self, now: int) -> bool:
         """Whether the policy has every held place, and so can judge an order."""
-        if self._is_spoilt:
+        if self.guard.is_spoilt:
             self.rebuild(now)
         if not self._is_restored:
             self._restore_all(now)
+        if self.guard.is_spoilt:
+            return False
         put_off = self._pacing.put_off
         return not (put_off and any(o.standing and o.name not in self.jobs for o in put_off))
 
@@ -94,14 +93,14 @@ class Reservations:
         self.need_review = standing.is_stale
         return self.need_review
 
-    def admitted(self, order: LinkOrder, job: Job, link_now: int) -> None:
+    def admitted(self, order: LinkOrder, job: Job, link_now: int, now: int) -> None:
         assert order.record.reservation == job.reservation is not None
         self.jobs[order.name] = job
         if job.delays.opening.usual_ns and (entry := self.policy.queue.by_job.get(job)):
             self.short_orders.admitted(order.name, entry, link_now, self.policy.queue.lone_ns())
         if order.stored and not order.record.grant:
             self._await_grant(order, job)
-        self._watch_the_lines()
+        self._watch_the_lines(now)
 
     def lapse_vacated(self) -> None:
         """Call when an order has been judged without them, and before anything else is stamped."""
@@ -119,7 +118,8 @@ class Reservations:
         end, terms = self._end, limits.to_judge(order.record.ticket.terms)
         links = end.config.calibration, end.calibration
         reserve = _reservation(order).reserve_within(end.host.reserve)
-        reason = self._guarded(order, now, limits.obstacle, *links, reserve, terms)
+        found = self.guard.run(order.name, now, limits.obstacle, *links, reserve, terms)
+        reason = None if found is DEFECT else found
         if reason in (None, Reason.LINK_NOISY) and now >= end.clock.local_after(order.due):
             reason = Reason.DEADLINE
         if reason is Reason.LINK_NOISY:
@@ -143,16 +143,17 @@ class Reservations:
     def pace(self, order: LinkOrder, job: Job, attended: bool, now: int) -> None:
         """Tell the policy how far a measured order has got, and whether its readers keep up."""
         record = order.record
-        self.policy.recount(job, max(rules.missing(record), 0), record.committed)
+        unsure = record.committed - rules.acknowledged(record)
+        self.policy.recount(job, max(rules.missing(record), 0), record.committed, unsure)
         if attended:
             self._awaited.discard(order)
         attended |= order in self._awaited
-        keeps_up = attended and record.committed - rules.acknowledged(record) < WINDOW
+        keeps_up = attended and unsure < WINDOW
         progress = job, job.remaining, job.made, keeps_up
         if progress != self._paced or now >= self._paced_at + _SAME_BATCH_NS:
             self._paced, self._paced_at, link_now = progress, now, self._end.clock.at_least(now)
-            self._guarded(order, now, self.policy.pace, job, keeps_up, link_now)
-        self._follow(order, job)
+            self.guard.run(order.name, now, self.policy.pace, job, keeps_up, link_now)
+        self._follow(order, job, now)
 
     def streams(self, job: Job, now: int) -> None:
         self.policy.queue.granted(job, job.remaining)
@@ -170,8 +171,11 @@ class Reservations:
         if order.standing or _opened(order) >> STAMP_BITS != end.book.epoch:
             delays = self.timings.delays(order.record.ticket, now, with_stalls=order.standing)
             self.policy.retime(job, delays)
-        planned = self._guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
-        if planned and planned[0]:
+        planned = self.guard.run(order.name, now, self.policy.grant, job, end.clock.at_least(now))
+        if planned is DEFECT:
+            end.alarms[self._ask_again, order] = now + _TRIES_EVERY_NS
+            return None
+        if planned[0]:
             self._let_go_soon(now)
             return planned
         self._await_grant(order, job)
@@ -179,7 +183,9 @@ class Reservations:
 
     def bound(self, order: LinkOrder, job: Job, herald: Herald, now: int) -> None:
         bound = herald.halves, herald.spare, herald.bound_at
-        self._guarded(order, now, self.policy.bound, job, *bound)
+        remaining = job.remaining
+        if self.guard.run(order.name, now, self.policy.bound, job, *bound) and not order.standing:
+            self.policy.recount(job, remaining - len(herald.halves), job.made)  # despite a defect
         if not job.remaining:
             self.remove(order, now, herald)
         elif not order.standing and herald.stamp not in self._end.grants.queue:
@@ -203,15 +209,15 @@ class Reservations:
                 self.track_record.excuse(order.record, link_now)
             if order.name in self.short_orders.trials:
                 self.short_orders.left(order.name, last, was_answered, link_now, now)
-            self._guarded(order, now, self.policy.remove, job, link_now)
-            self._watch_the_lines()
+            self.guard.run(order.name, now, self.policy.remove, job, link_now)
+            self._watch_the_lines(now)
             self._left(now)
             self._let_go_soon(now)
 
     # Restoring
 
     def rebuild(self, now: int) -> None:
-        """A fault may have left the policy half changed. Put every job back by its reservation.
+        """A defect may have left the policy half changed. Put every job back by its reservation.
 
         The station still has their grants and its warm memory.
         """
@@ -219,17 +225,18 @@ class Reservations:
         link_now = end.clock.at_least(now)
         self._empty_the_policy(now)
         policy.queue.warm_for(old.warmth, link_now)
-        for name, job in self.jobs.items():
+        for name, job in list(self.jobs.items()):
             if not (order := end.book.open.get(name)) or order.failing or not job.remaining:
                 continue
-            if job.reservation and job.reservation.place is Place.HELD:
-                self._guarded(order, now, policy.restore, job, link_now)
+            is_held = job.reservation and job.reservation.place is Place.HELD
+            if is_held and not self._put_back(order, job, now):
+                continue
             if entry := old.by_job.get(job):
                 policy.queue.granted(job, job.remaining - entry.ungranted)
             end.alarms[self._advance, order] = now
 
     def _rebuild_if_spoilt(self, _: None, now: int) -> None:
-        if self._is_spoilt and self._epochs.is_equipped():
+        if self.guard.is_spoilt and self._epochs.is_equipped():
             self.rebuild(now)
 
     def _empty_the_policy(self, now: int) -> None:
@@ -237,7 +244,8 @@ class Reservations:
         links = end.config.calibration, end.calibration
         self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
         self.policy.set_rate(health.rate, health.toll)
-        self._is_spoilt, self._paced = False, None
+        self.guard.is_spoilt, self._paced = False, None
+        self.guard.forget_clock()
         self.windows.follow(None, now)
 
     def _restore_all(self, now: int) -> None:
@@ -245,6 +253,7 @@ class Reservations:
         if not self._epochs.is_equipped():
             return
         self._is_restored = self.need_review = True
+        measured: list[tuple[LinkOrder, Job]] = []
         for order in sorted(filter(_needs_pairs, end.book.open.values()), key=_opened):
             if (place := _reservation(order).place) is Place.VACATED and order.stored:
                 self._vacated.add(order)
@@ -255,20 +264,23 @@ class Reservations:
             if order.stored:
                 self.policy.await_readers(job, end.clock.at_least(now) + _RETURN_WITHIN_NS)
             else:
-                self.pace(order, job, False, now)
+                measured.append((order, job))
         self.windows.follow(None, now)
+        for order, job in measured:  # Only now is it known what time was promised to nobody.
+            self.pace(order, job, False, now)
 
     def _restore(self, order: LinkOrder, now: int, *, is_suspended: bool = False) -> Job | None:
         """Put the order back into the policy, unless it must wait for its qubits."""
         record, reservation = order.record, _reservation(order)
         ticket, has_lapsed = record.ticket, reservation.place is Place.LAPSED
-        terms, link_now = limits.to_judge(ticket.terms), self._end.clock.at_least(now)
+        terms = limits.to_judge(ticket.terms)
         asked = order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays
         job = Job(*asked, is_suspended=is_suspended, reservation=reservation)
         if order.standing:
             job = replace(job, starts=record.starts, share=record.chance)
         else:
             job = replace(job, remaining=max(rules.missing(record), 0), made=record.committed)
+            job = replace(job, unsure=record.committed - rules.acknowledged(record))
             if terms.start_ms is not None:
                 job = job.timed(order.name, order.due - record.span)
         if has_lapsed and not self.are_restored(now):
@@ -276,15 +288,22 @@ class Reservations:
             return None
         self.jobs[order.name] = job
         if ticket.window and not is_suspended:
-            self._guarded(order, now, self.windows.use, ticket, job, now)
-        if self._guarded(order, now, self.policy.restore, job, link_now) is False:
-            del self.jobs[order.name]
-            self._end.alarms[self._advance, order] = now + _TRIES_EVERY_NS
+            self.guard.run(order.name, now, self.windows.use, ticket, job, now)
+        if not self._put_back(order, job, now):
             return None
         if has_lapsed:
             self.lapse_vacated()
-        self._follow(order, job)
+        self._follow(order, job, now)
         return job
+
+    def _put_back(self, order: LinkOrder, job: Job, now: int) -> bool:
+        """If the policy cannot take the job now, the order has none until it asks again."""
+        link_now = self._end.clock.at_least(now)
+        if self.guard.run(order.name, now, self.policy.restore, job, link_now) is True:
+            return True
+        del self.jobs[order.name]
+        self._end.alarms[self._advance, order] = now + _TRIES_EVERY_NS
+        return False
 
     def _give_up_places(self, _: None, now: int) -> None:
         awaited, self._awaited = self._awaited, set()
@@ -296,10 +315,10 @@ class Reservations:
 
     # Following the policy
 
-    def _follow(self, order: LinkOrder, job: Job) -> None:
+    def _follow(self, order: LinkOrder, job: Job, now: int) -> None:
         if job.reservation and job.reservation != order.record.reservation:
             self._publish(order, job.reservation.place, job.reservation)
-        self._watch_the_lines()
+        self._watch_the_lines(now)
 
     def _publish(self, order: LinkOrder, place: Place, new: Reservation | None = None) -> None:
         self._vacated.discard(order)
@@ -309,9 +328,10 @@ class Reservations:
             if place is Place.VACATED and order.stored:
                 self._vacated.add(order)
 
-    def _watch_the_lines(self) -> None:
-        end = self._end
-        if self.policy.bookings.active and (at := self.policy.review_at) < NEVER:
+    def _watch_the_lines(self, now: int) -> None:
+        end, policy = self._end, self.policy
+        at = self.guard.run("a booking", now, policy.review_at) if policy.bookings.active else NEVER
+        if at is not DEFECT and at < NEVER:
             end.alarms[self._review, None] = end.clock.local_after(at)
         else:
             end.alarms.pop((self._review, None), None)
@@ -319,12 +339,14 @@ class Reservations:
     def _review(self, _: None, now: int) -> None:
         """Between epochs there is nothing to do, as the next one restores every order."""
         end = self._end
-        if self._epochs.is_equipped():
-            behind = self.policy.review(end.clock.at_least(now))
+        if not self._epochs.is_equipped():
+            return
+        behind = self.guard.run("a booking", now, self.policy.review, end.clock.at_least(now))
+        if behind is not DEFECT:
             for name in [name for name, job in self.jobs.items() if job in behind]:
                 if order := end.book.open.get(name):
                     self._advance(order, now)
-            self._watch_the_lines()
+            self._watch_the_lines(now)
 
     def _await_grant(self, order: LinkOrder, job: Job) -> None:
         if job.grant_at == NEVER:
@@ -344,19 +366,6 @@ class Reservations:
     def _ask_again(self, order: LinkOrder, now: int) -> None:
         if order.name in self.jobs:
             self._advance(order, now)
-
-    def _guarded(
-        self, order: LinkOrder, now: int, step: Callable[..., _Result], *args: Any
-    ) -> _Result | None:
-        """A fault in planning one order fails that order. The policy is rebuilt afterwards."""
-        try:
-            return step(*args)
-        except Exception:
-            _log.exception("order %s fails, as it could not be planned", order.name)
-            if not order.failing:
-                self._is_spoilt, self._end.alarms[self._rebuild_if_spoilt, None] = True, now
-            self._fail(order, Reason.CATCHING_UP, now)
-            return None
 
     def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:
         if not order.failing:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.guard import DEFECT
 from entlink.link.lead.reservations import Reservations
 from entlink.link.order import LinkOrder
 from entlink.model.cadence import Cadence
@@ -90,12 +91,15 @@ class StandingOrders:
         job = self._reservations.jobs.get(order.name)
         if not (job and order.record.grant and self._epochs.is_equipped()):
             return
-        if (at := self._reservations.policy.takes_reserve_at(job, first_half)) == NEVER:
+        policy, guard = self._reservations.policy, self._reservations.guard
+        at = guard.run(order.name, now, policy.takes_reserve_at, job, first_half)
+        if at is DEFECT or at == NEVER:
             return
         if now < (at := end.clock.local_after(at)):
             end.alarms[self.overstays, late_set] = at
         else:
-            free_in = self._reservations.policy.first_period_after(job, first_half)
+            found = guard.run(order.name, now, policy.first_period_after, job, first_half)
+            free_in = 0 if found is DEFECT else found
             order.rests_until = max(order.rests_until, order.period + 1, free_in)
             end.fence(order, now)
 

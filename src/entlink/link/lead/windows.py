@@ -1,12 +1,14 @@
 """The lead's decisions about windows, and their place on its calendar."""
 
 from collections.abc import Callable, Iterable
+from heapq import heappop, heappush
 
 from msgspec.structs import replace
 
 from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.guard import DEFECT, UNPLANNABLE, Guard
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import flow_of
 from entlink.model.orders import Cause, Quote, Reason
@@ -28,14 +30,19 @@ _PAIRS_TO_RECOVER = 1000
 
 class LeadWindows:
     def __init__(
-        self, end: End, epochs: Epochs, policy: Schedule, is_whole: Callable[[int], bool]
+        self,
+        end: End,
+        epochs: Epochs,
+        policy: Schedule,
+        guard: Guard,
+        is_whole: Callable[[int], bool],
     ) -> None:
         """`is_whole` says whether the policy has every admitted order."""
         self._end, self._epochs, self._policy, self._is_whole = end, epochs, policy, is_whole
+        self._guard = guard
         self._slices: dict[str, Slice] = {}
         self.unmet_ns: dict[Window, int] = {}
         """For how long the link has been unable to honour each of these open windows."""
-        policy.slices.wall_ns = lambda: end.host.wall_ns()
 
     def follow(self, changed: Iterable[Window] | None, now: int) -> None:
         """Bring these windows, or all, up to date in the policy. Each keeps what it has learnt."""
@@ -51,10 +58,13 @@ class LeadWindows:
             else:
                 slices[name] = new
         if names:
-            self._policy.set_windows([*slices.values()], self._end.clock.at_least(now))
+            self._guard.read_clock(now)
+            calendar = [*slices.values()], self._end.clock.at_least(now)
+            self._guard.run("a change of windows", now, self._policy.set_windows, *calendar)
 
-    def beyond_the_hardware(self) -> dict[Window, Reason]:
+    def beyond_the_hardware(self, now: int) -> dict[Window, Reason]:
         """The windows that a new calibration cannot honour."""
+        self._guard.read_clock(now)
         return _beyond(self._begun_by(NEVER), self._policy.calibrated)
 
     def keep_house(self, now: int) -> dict[Window, Reason]:
@@ -65,7 +75,7 @@ class LeadWindows:
         if not (epoch and self._epochs.is_equipped()) or epoch.rests or hardware.trouble(now):
             return {}
         link, rate = self._policy.calibrated, 0 if findings.stays_dark else findings.health.rate
-        open = self._begun_by(self._end.host.wall_ns()) if rate < 1 else []
+        open = self._begun_by(self._guard.read_clock(now)) if rate < 1 else []
         unmet = _beyond(open, replace(link, attempt_hz=link.attempt_hz * rate)) if open else {}
         self.unmet_ns = {w: self.unmet_ns.get(w, 0) + HOUSEKEEPING_NS for w in unmet}
         why = Reason.LINK_DARK if findings.stays_dark else Reason.HOPELESS
@@ -73,13 +83,13 @@ class LeadWindows:
 
     def _begun_by(self, by: int) -> list[Window]:
         """Those that have not ended, and are not over."""
-        windows, wall = self._end.book.windows, self._end.host.wall_ns()
+        windows, wall = self._end.book.windows, self._policy.slices.wall_ns
         return [windows[n] for n, s in self._slices.items() if s.starts <= by and wall < s.ends]
 
     def use(self, ticket: Ticket, job: Job, now: int) -> Quote | None:
         """Give the job the window that its order names. Returns the refusal if that is closed."""
         window = self._end.book.windows.get(f"{flow_of(ticket.name)}/{ticket.window}")
-        found, wall = window and self._slices.get(window.name), self._end.host.wall_ns()
+        found, wall = window and self._slices.get(window.name), self._guard.read_clock(now)
         if not window and now < self._end.third_copy.windows_awaited_until:
             return refusal(Reason.CATCHING_UP)
         if not (window and found and window.app_id == ticket.app_id and wall < found.ends):
@@ -100,12 +110,15 @@ class LeadWindows:
             return WindowRefused(wish.number, refusal(trouble))
         if not self._policy.keeps_windows:
             return WindowRefused(wish.number, refusal(Reason.HOPELESS))
-        wall_ms, link_now = end.host.wall_ns() // MS, end.clock.at_least(now)
+        wall_ms, link_now = self._guard.read_clock(now) // MS, end.clock.at_least(now)
         if not wall_ms < window.end_ms <= wall_ms + MAX_AHEAD_MS:
             return WindowRefused(wish.number, refusal(Reason.WINDOW_CLOSED))
-        if reason := _dead_end(link := self._policy.calibrated, new := _slice(window, link)):
+        new = _slice(window, link := self._policy.calibrated)
+        if reason := _dead_end(link, new.part, new.qubits):
             return WindowRefused(wish.number, refusal(reason))
-        quote, free_at = self._policy.calendar.judge_window(new, wish.limits, link_now)
+        judge = self._policy.calendar.judge_window
+        ruling = self._guard.run(window.name, now, judge, new, wish.limits, link_now)
+        quote, free_at = (UNPLANNABLE, None) if ruling is DEFECT else ruling
         if quote:
             return WindowRefused(wish.number, quote, free_at and -(-free_at // MS))
         if (dropped := self._make_room(new.flow, min(wall_ms, link_now // MS))) is None:
@@ -147,16 +160,31 @@ def _slice(window: Window, link: Calibration) -> Slice:
 
 def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
     """Those that such a link cannot honour. Of those that clash, the newest go."""
-    ending, open = dict[Window, Reason](), dict[Window, Slice]()
-    for window in sorted(windows, key=lambda w: w.start_ms):
-        if reason := _dead_end(link, new := _slice(window, link)):
+    ending, open, part, qubits = dict[Window, Reason](), dict[int, Slice](), 0.0, 0.0
+    by_end: list[tuple[int, int]] = []
+    by_age: list[tuple[int, int]] = []
+    windows = sorted(windows, key=_holds_from_ms)
+    for number, window in enumerate(windows):
+        new = _slice(window, link)
+        if reason := _dead_end(link, new.part, new.qubits):
             ending[window] = reason
             continue
-        open = {w: each for w, each in open.items() if each.ends > new.starts} | {window: new}
-        while reason := _dead_end(link, *open.values()):
-            ending[newest := max(open, key=lambda w: w.opened)] = reason
-            del open[newest]
+        while by_end and by_end[0][0] <= _holds_from_ms(window):
+            if over := open.pop(heappop(by_end)[1], None):
+                part, qubits = part - over.part, qubits - over.qubits
+        open[number], part, qubits = new, part + new.part, qubits + new.qubits
+        heappush(by_end, (window.end_ms, number))
+        heappush(by_age, (-window.opened, number))
+        while reason := _dead_end(link, part, qubits):
+            if gone := open.pop(newest := heappop(by_age)[1], None):
+                ending[windows[newest]] = reason
+                part, qubits = part - gone.part, qubits - gone.qubits
     return ending
+
+
+def _holds_from_ms(window: Window) -> int:
+    """No time before a window was reserved has been judged, and a wrong clock can return there."""
+    return window.opened if window.start_ms < window.opened < window.end_ms else window.start_ms
 
 
 def _patience_ns(window: Window, link: Calibration) -> float:
@@ -165,7 +193,7 @@ def _patience_ns(window: Window, link: Calibration) -> float:
     return max(spell_ns, _PAIRS_TO_RECOVER / (link.emitters * link.emitter_rate) * SECOND)
 
 
-def _dead_end(link: Calibration, *needs: Slice) -> Reason | None:
-    if sum(each.part for each in needs) > 1 + 1e-9:
+def _dead_end(link: Calibration, part: float, qubits: float) -> Reason | None:
+    if part > 1 + 1e-9:
         return Reason.HOPELESS
-    return Reason.TOO_FEW_QUBITS if sum(s.qubits for s in needs) > link.qubits + 1e-9 else None
+    return Reason.TOO_FEW_QUBITS if qubits > link.qubits + 1e-9 else None

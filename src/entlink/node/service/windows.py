@@ -77,7 +77,7 @@ class WindowService:
                 ):
                     ending[window] = Reason.CANCELLED
             if self._lead and not end.is_removed:
-                ending = self._lead.beyond_the_hardware() | ending
+                ending = self._lead.beyond_the_hardware(now) | ending
             self._finish(ending, now)
         self.settled(now)
 
