@@ -576,3 +576,7 @@ A reader who had written none of these changes planted faults for each.
 - **The refusal of measured orders that are read late also refuses sound ones.** With orders of 500 ms every 30 ms and a steady delay of 60 to 200 ms, it refused 143 to 148 of 150. Without the rule all were fulfilled. A client on another clock recovered after about 25 s, and one on the node's clock did not within a minute. This is a known issue.
 - **That refusal contradicted no admission** in 320 seeds of eight draws, half with hubs, in which it was forced on every resent or late order that reached it. There were 55 and 13 of those.
 - **A client's cursor can now list as lost the pairs of a failed order that an earlier client saved.** A node ignores losses before its own cursor, so no bill changes. This and the other three fixes were only read, and showed no fault.
+
+## Defects in planning
+
+`test_a_fault_in_planning_costs_one_order_and_is_logged` in tests/virtual/test_restored_orders.py demanded that a defect fail the admitted order that met it. Its successor, `test_a_fault_in_planning_costs_no_admitted_order_and_is_logged`, plants the same defects and demands that the order be fulfilled.

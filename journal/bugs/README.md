@@ -131,6 +131,9 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A standing order shut named starts out](standing-orders-shut-out-named-starts.md)
 - [A flood took both of a receiver's two places again](flood-retakes-both-of-two-places.md)
 - [One application's refusals kept another from being timed again](refusals-keep-another-application-untimed.md)
+- [A window's end crashed the lead](windows-end-crashes-the-lead.md)
+- [A pause beside a window failed admitted key orders](overdue-job-kills-a-key-order.md)
+- [A restart shrank a key order's booking](restart-shrinks-a-booking.md)
 
 ## Holders and readers
 
@@ -601,6 +604,7 @@ A node is short of CPU, or one client costs it too much.
 - [Waiting requests could take 250 MB a connection](waiting-requests-memory.md)
 - [Requests that waited for one link stalled the node](waiting-requests-stall.md)
 - [A hub whose host withholds CPU time refuses orders that it could serve (open)](withheld-time-gets-a-hubs-orders-refused.md)
+- [Steps of planning multiplied windows by orders](windows-times-orders.md)
 
 ## Networks, secrets and moves
 
