@@ -333,6 +333,10 @@ A link or a node is removed while it has orders, and may be added again.
 
 What nodes record and report about how an order ended.
 
+- [A pause made the nodes forget a ticket in doubt](pause-ages-a-doubt.md)
+- [A cancel denied an order that was in doubt](cancel-denies-a-ticket-in-doubt.md)
+- [A restored order was taken for another of its name](restored-order-is-taken-for-a-namesake.md)
+- [A power cut failed a fulfilled measured order, or voided its pairs](power-cut-loses-the-seal.md)
 - [A full list of lost runs cost good pairs](full-list-costs-good-pairs.md)
 - [An order's acknowledgements waited for another link](acks-parked-on-other-link.md)
 - [Parked requests slowed every turn](parked-requests-slow-every-turn.md)
@@ -431,6 +435,7 @@ Handing stored pairs over, and the qubits that applications hold.
 
 Threads, signals, reconnecting, the examples and the qlink adapter.
 
+- [The guide's program kept pairs that its receiver discarded](guides-stream-keeps-lost-pairs.md)
 - [An `accept` on a broken connection never brought back a detached order](accept-while-offline-strands-order.md)
 - [Cancelling all tasks cut an `AsyncClient` off for good](async-close-at-shutdown-cancels-nothing.md)
 - [An asyncio program's last verdict was lost at its end](async-exit-loses-verdict.md)
@@ -566,6 +571,7 @@ A disk is full or damaged, or an end copies what it lacks.
 
 A node is short of CPU, or one client costs it too much.
 
+- [Thousands of ticket books stopped a link, and then its tickets](many-books-stop-a-link.md)
 - [An application's patterns stalled a node at each new sender](accept-patterns-stall.md)
 - [A hub that falls behind calls its links down, and fulfils almost nothing](busy-lead-says-link-down.md)
 - [A follower's order had no answer until its deadline](follower-order-unanswered.md)
@@ -610,6 +616,7 @@ A node is short of CPU, or one client costs it too much.
 
 Setting up, editing, reloading, draining and moving.
 
+- [A new application was given the restored orders of a removed receiver](books-name-no-application.md)
 - [A removed application's orders ran on if it was soon added again](app-added-again-keeps-its-orders.md)
 - [The dashboard ignored a credential that was added](credentials-not-followed.md)
 - [A restart spoilt a neighbour's qubit, as its drain never asked while an order was open](drain-forgets-neighbour-behind-open-order.md)
@@ -817,6 +824,7 @@ Setting up, editing, reloading, draining and moving.
 
 Starting and stopping, signals, name servers and limits of the system.
 
+- [A planned stop killed a node that was waiting for its disk](planned-stop-kills-a-saving-node.md)
 - [Commands crashed on a client-only install](client-only-commands-crash.md)
 - [Deleted logs went unnoticed](deleted-logs-unnoticed.md)
 - [One failed fork ended every part](failed-fork-ends-network.md)

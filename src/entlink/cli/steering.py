@@ -187,12 +187,14 @@ def end(layout: Layout, node: str, timeout_s: float) -> None:
             raise CommandError(f"{node} runs as {locks.process(pid)}, and has not stopped")
         return
     kill_at_s = time.monotonic() + min(timeout_s / 2, STOP_GRACE_S)
+    saving_s = min(max(timeout_s - 2 * STOP_GRACE_S, 0), linux.SAVING_S)
 
     def signal_it() -> list[str]:
         if locks.holder(layout, node) != pid:
             return []
         with suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGTERM if time.monotonic() < kill_at_s else signal.SIGKILL)
+            has_time = time.monotonic() < kill_at_s + saving_s * linux.is_saving(pid)
+            os.kill(pid, signal.SIGTERM if has_time else signal.SIGKILL)
             os.kill(pid, signal.SIGCONT)
         return [locks.process(pid)]
 

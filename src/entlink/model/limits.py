@@ -51,6 +51,8 @@ MAX_LATE_ORDERS, MAX_LATE_PAIRS = MAX_OPEN_PER_APPLICATION // 4, MAX_UNSAVED_PAI
 """Of its ended orders. Past either, its clients are asked to give up the oldest that are unread."""
 MAX_BOOKS_PER_LINK, MAX_BOOKS_PER_APPLICATION = 2048, 512
 """Of tickets, on one link. A lane that gets no book waits for the disks."""
+MAX_DOUBTS_PER_LINK = 4 * MAX_BOOKS_PER_LINK
+"""Of books in doubt, with the open ones that a crash would add. Cleared ones make room."""
 MAX_REPLACED_HOLDERS = 8
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""

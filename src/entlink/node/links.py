@@ -142,6 +142,7 @@ class NodeLinks(metaclass=Slotted):
             self.tell_condition(self, now)
         for link in self:
             link.end.book.follow_applications(config)
+            link.end.tickets.follow_applications()
             link.removal.follow(now)
             link.windows.review(now)
         self.recording.configure(config)

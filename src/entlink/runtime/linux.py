@@ -20,6 +20,8 @@ from entlink.system.libc import checked, libc
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
 PR_SET_NAME = 15
+SAVING_S = 55
+"""A node that is killed before its last sync leaves its tickets in doubt. systemd waits 90 s."""
 CAPABILITY_VERSION_3 = 0x20080522
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
@@ -156,10 +158,27 @@ def kill_after(pids: Iterable[int], grace_s: float) -> None:
     """Return once they have ended. Nobody else may reap them meanwhile."""
     deadline_s = time.monotonic() + grace_s
     for pid in pids:
-        if not is_readable(ended := pidfd_open(pid), deadline_s - time.monotonic()):
+        if not outwait(pid, ended := pidfd_open(pid), deadline_s):
             os.kill(pid, signal.SIGKILL)
             is_readable(ended, math.inf)
         os.close(ended)
+
+
+def begin_saving() -> None:
+    """This process is stopping, and only waits for its disk. It shows that by ignoring SIGTERM."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
+def is_saving(pid: int) -> bool:
+    ignored = _read_proc(pid, "status").partition(b"SigIgn:")[2].split()[:1]
+    return bool(ignored and int(ignored[0], 16) >> signal.SIGTERM - 1 & 1)
+
+
+def outwait(pid: int, ended: int, deadline_s: float) -> bool:
+    """Returns whether the process has ended by then, or in the further time that it may save."""
+    if is_readable(ended, deadline_s - time.monotonic()):
+        return True
+    return is_saving(pid) and is_readable(ended, deadline_s + SAVING_S - time.monotonic())
 
 
 def await_end(pid: int, within_s: float) -> None:

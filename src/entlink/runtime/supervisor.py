@@ -114,7 +114,7 @@ class Supervisor:
         """Stop every part gracefully."""
         self._launcher.terminate()
         try:
-            self._launcher.wait(2 * STOP_GRACE_S)
+            self._launcher.wait(2 * STOP_GRACE_S + linux.SAVING_S)
         except subprocess.TimeoutExpired:
             pass
         finally:

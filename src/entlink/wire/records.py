@@ -423,6 +423,8 @@ class TicketBook(Struct, frozen=True, array_like=True, tag=17):
     nonce: int
     seq: int
     """The number of the first ticket's first pair."""
+    receiver_id: int | None = None
+    """The book is not used until both disks have this. A book of format 6 has none."""
 
     @property
     def key(self) -> tuple[int, int]:
@@ -430,6 +432,13 @@ class TicketBook(Struct, frozen=True, array_like=True, tag=17):
 
     def seq_of(self, ticket: int) -> int:
         return self.seq + (ticket - self.first) * TICKET_PAIRS
+
+
+class BookAddressed(Struct, frozen=True, array_like=True, tag=67):
+    """The follower says which of its applications is the receiver of a lane's first book."""
+
+    number: int
+    receiver_id: int
 
 
 class BooksClosed(Struct, frozen=True, array_like=True, tag=18):
@@ -451,7 +460,7 @@ class Doubt(Struct, frozen=True, array_like=True):
 
     book: TicketBook
     tickets: tuple[int, ...]
-    """Those that may have been used, and for which neither disk had an order."""
+    """With the `tail`, those that may have been used, and for which neither disk had an order."""
     epoch: int
     """The first that began with this doubt."""
     is_given_up: bool = False
@@ -460,6 +469,15 @@ class Doubt(Struct, frozen=True, array_like=True):
     is_noted: bool = False
     """Its receiver has been told."""
     is_over: bool = False
+    tail: int = 0
+    """So many of the book's last tickets are in doubt too."""
+
+    @property
+    def numbers(self) -> list[int]:
+        return [*self.tickets, *range(self.book.end - self.tail, self.book.end)]
+
+    def lists(self, number: int) -> bool:
+        return self.book.end - self.tail <= number < self.book.end or number in self.tickets
 
 
 class Doubts(Struct, frozen=True, array_like=True, tag=19):
@@ -480,7 +498,7 @@ class WindowsChanged(Struct, frozen=True, array_like=True, tag=120):
 
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
-TicketFact = TicketBook | BooksClosed | Doubts
+TicketFact = TicketBook | BookAddressed | BooksClosed | Doubts
 Fact = OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact | WindowsChanged
 
 

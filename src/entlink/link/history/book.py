@@ -38,6 +38,7 @@ from entlink.storage import interface as storage
 from entlink.wire.records import (
     STAMP_BITS,
     Acked,
+    BookAddressed,
     BooksClosed,
     Change,
     Covered,
@@ -267,7 +268,7 @@ class Book(metaclass=Slotted):
                 self.windows |= {each.name: each for each in news_among(windows, self.windows)}
             case Drains():
                 self.drains = entry
-            case TicketBook() | BooksClosed() | Doubts() | EpochClosed():
+            case TicketBook() | BookAddressed() | BooksClosed() | Doubts() | EpochClosed():
                 self.shelf.apply(entry)
                 if type(entry) is Doubts and entry.is_gap:
                     self.covered = replace(self.covered, since_ms=NEVER, lost_ms=NEVER)

@@ -26,6 +26,14 @@ class Owners:
         order.app = f"{name}.{id}" if is_namesakes else name
         return order
 
+    def id_of(self, name: str) -> int | None:
+        return present.id if (present := self._applications.get(name)) else None
+
+    def is_present(self, name: str, id: int | None) -> bool:
+        """Whether the application that now has this name is the one of this ID, if there is one."""
+        present = self._applications.get(name)
+        return present is not None and (id is None or present.owns(id))
+
     def is_removed(self, order: LinkOrder) -> bool:
         return self.has_lost(*_owner_of(order))
 

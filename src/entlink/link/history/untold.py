@@ -49,6 +49,8 @@ class UntoldOrders:
         self.unread: set[tuple[Client, int]] = set()
         """A receiver has acknowledged none of these orders' pairs, and may not know of them."""
         self._node = node
+        self._restored: dict[tuple[Client, int], str] = {}
+        self._by_ticket: dict[str, tuple[Client, int]] = {}  # Clients know other opening stamps.
         self._away: set[Client] = set()
         self._sizes: Counter[tuple[str, bool]] = Counter()  # by application, and whether away
         self._large: dict[tuple[Client, int], int] = {}  # how many pairs each such order names
@@ -60,7 +62,10 @@ class UntoldOrders:
         return [entry for entries in self.by_client.values() for entry in entries.values()]
 
     def add(self, record: Record) -> None:
-        """A holder knows its outcome, so it is owed only a hearing, and what an end has lost."""
+        """A holder knows its outcome, so it is owed only a hearing, and what an end has lost.
+
+        Nobody knows which client has read a restored order, so that is kept as for an absent one.
+        """
         name = record.ticket.name
         if is_receiver := origin_of(name) != self._node:
             client = record.ticket.receiver, record.seat(RECEIVER).client
@@ -68,15 +73,18 @@ class UntoldOrders:
             client = app_of(flow_of(name)), record.seat(REQUESTER).client
         else:
             return
-        if not client[1] or (record.verdict and record.verdict.refused):
+        if not (client[1] or record.is_restored) or (record.verdict and record.verdict.refused):
             return
         if record.opened in self.by_client.get(client, ()):
             self.drop(client, (record.opened,))
         through = record.cursors[RECEIVER if is_receiver else REQUESTER].through
-        if is_receiver and record.committed and not through:
+        if is_receiver and record.committed and not through and client[1]:
             self.unread.add((client, record.opened))
         entries, group = self.by_client.setdefault(client, {}), self._group(client)
         entries[record.opened] = _encoded(record, through)
+        if record.is_restored:
+            self._restored[client, record.opened] = name
+            self._by_ticket[name] = client, record.opened
         if (count := record.committed - through) > FEW_PAIRS and names_all_from(record, through):
             self._large[client, record.opened] = count
             self._forget_ids(client[0])
@@ -98,6 +106,7 @@ class UntoldOrders:
             self._trim(self._group(client))
 
     def find(self, app: str, name: str, opened: int) -> Record | None:
+        _, opened = self._by_ticket.get(name, (None, opened))
         found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
         records = (entry.decoded() for entry in found if entry)
         return next((record for record in records if record.ticket.name == name), None)
@@ -115,6 +124,7 @@ class UntoldOrders:
             if records.pop(opened, None):
                 self.unread.discard((client, opened))
                 self._large.pop((client, opened), None)
+                self._by_ticket.pop(self._restored.pop((client, opened), ""), None)
                 self._sizes[self._group(client)] -= 1
         if not records:
             del self.by_client[client]

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterator
 
+from msgspec.structs import replace
+
 from entlink.link.history.book import Book
 from entlink.link.history.catch_up import descends
 from entlink.link.tickets.shelf import joined
@@ -24,10 +26,14 @@ def in_doubt(
 ) -> Iterator[Doubt]:
     """Each copy of a book ends where its end's note does. `used_end` is this end's."""
     shortest = {book.key: book for book in sorted(books, key=lambda book: -book.end)}
-    for book in shortest.values():
-        numbers = range(book.first, used_end(book))
-        if tickets := tuple(n for n in numbers if not history.has(f"{book.lane}.{n}")):
-            yield Doubt(book, tickets, history.next_epoch)
+    receivers = {book.key: book.receiver_id for book in books if book.receiver_id is not None}
+    for key, copy in shortest.items():
+        book = replace(copy, end=used_end(copy), receiver_id=receivers.get(key))
+        known = {n for n in range(book.first, book.end) if history.has(f"{book.lane}.{n}")}
+        tail_from = max(known, default=book.first - 1) + 1
+        tickets = tuple(n for n in range(book.first, tail_from) if n not in known)
+        if tickets or tail_from < book.end:
+            yield Doubt(book, tickets, history.next_epoch, tail=book.end - tail_from)
 
 
 def merged(doubts: list[Doubt]) -> dict[tuple[int, int], Doubt]:

@@ -5,11 +5,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from hashlib import shake_128
 
+from msgspec.structs import replace
+
 from entlink.link.history.replica import Replica
 from entlink.link.tickets.notes import TicketNotes
 from entlink.model.counts import count_down
-from entlink.model.limits import MAX_BOOKS_PER_APPLICATION, MAX_BOOKS_PER_LINK
-from entlink.model.names import flow_of
+from entlink.model.limits import MAX_BOOKS_PER_APPLICATION, MAX_BOOKS_PER_LINK, MAX_DOUBTS_PER_LINK
+from entlink.model.names import ends_of, flow_of, origin_of
 from entlink.model.tickets import (
     BOOK_TICKETS,
     MAX_NUMBER,
@@ -19,7 +21,7 @@ from entlink.model.tickets import (
 )
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
-from entlink.wire.records import BooksClosed, Epoch, Ticket, TicketBook
+from entlink.wire.records import BookAddressed, BooksClosed, Epoch, Ticket, TicketBook
 
 LABELS = bytes(byte & 3 for byte in range(256))
 """Translates random bytes to Bell labels."""
@@ -74,12 +76,13 @@ class Issuer:
         self._notes.take(number - book.first + 1, book, True)
         return book.number, book.seq_of(number), labels_of(book, number, count)
 
-    def is_safe(self, book: TicketBook) -> None:
-        if issued := self._by_number.get(book.number):
-            issued.is_safe = True
+    def is_safe(self, fact: TicketBook | BookAddressed) -> None:
+        if (issued := self._by_number.get(fact.number)) and fact.receiver_id is not None:
+            issued.book, issued.is_safe = replace(issued.book, receiver_id=fact.receiver_id), True
 
     def close(self, closing: BooksClosed) -> None:
-        closed = [each for each in self._by_number.values() if closing.closes(each.book)]
+        books = self._replica.book.shelf.closed_by(closing)
+        closed = [issued for book in books if (issued := self._by_number.get(book.number))]
         for issued in closed:
             lane = issued.book.lane
             del self._by_number[issued.book.number]
@@ -109,10 +112,13 @@ class Issuer:
     def _renew(self, lane: str, number: int, request: Request, now: int) -> None:
         books, flow = self._by_lane.get(lane, []), flow_of(lane)
         first = max([number + 1, *(each.book.end for each in books)])
+        is_same = books and books[-1].book.receiver == request.ticket.receiver
+        receiver_id = books[-1].book.receiver_id if is_same else None  # or the follower says it
         if spent := [each.book.number for each in books if each.book.end <= number]:
             self.close(BooksClosed(f"{lane}.", max(spent)))
-        count = len(self._by_number) + len(self._replica.book.shelf.doubts)
-        if count >= MAX_BOOKS_PER_LINK or self._by_flow[flow] >= MAX_BOOKS_PER_APPLICATION:
+        history, count = self._replica.book, len(self._by_number)
+        most = min(MAX_BOOKS_PER_LINK, MAX_DOUBTS_PER_LINK - history.shelf.doubt_count)
+        if count >= most or self._by_flow[flow] >= MAX_BOOKS_PER_APPLICATION:
             return
         if (end := first + BOOK_TICKETS) > MAX_NUMBER:
             return
@@ -120,7 +126,9 @@ class Issuer:
         epoch, ticket = self._epoch, request.ticket
         pairs = epoch.number, epoch.nonce, self._set_aside(BOOK_TICKETS * TICKET_PAIRS)
         parties = ticket.app_id, request.lifeline, ticket.receiver
-        book = TicketBook(self._count, lane, first, end, *parties, *pairs)
+        if origin_of(lane) != ends_of(history.link)[0]:
+            receiver_id = history.owners.id_of(ticket.receiver)
+        book = TicketBook(self._count, lane, first, end, *parties, *pairs, receiver_id)
         issued = self._by_number[book.number] = _Issued(book, now)
         self._by_lane.setdefault(lane, []).append(issued)
         self._by_flow[flow] += 1

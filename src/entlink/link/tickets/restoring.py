@@ -1,13 +1,14 @@
 """Makes a decided order of a ticket in doubt, on its holder's word."""
 
 from entlink.link.end import End
-from entlink.link.history import deadlines
+from entlink.link.history import deadlines, rules
 from entlink.link.order import LinkOrder
 from entlink.link.tickets.issuer import labels_of
 from entlink.model.tickets import parse_ticket
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Restore, Restored
 from entlink.wire.records import (
+    Accepted,
     AckCursor,
     Commit,
     Decided,
@@ -56,4 +57,6 @@ def _record(wish: Restore, book: TicketBook, stamp: int) -> Record:
         record.notes = Notes(voided_through=(pairs, pairs), in_doubt=((0, pairs), (0, pairs)))
     else:
         record.cursors = AckCursor(pairs), AckCursor(pairs)
+    if book.receiver_id is not None:
+        rules.apply(record, Accepted(wish.name, (), receiver_id=book.receiver_id))
     return record

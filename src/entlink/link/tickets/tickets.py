@@ -16,12 +16,15 @@ from entlink.link.tickets import doubts
 from entlink.link.tickets.issuer import Issuer
 from entlink.link.tickets.notes import TicketNotes
 from entlink.link.tickets.shelf import joined
+from entlink.model.limits import HOUSEKEEPING_NS, MAX_DOUBTS_PER_LINK
+from entlink.model.names import ends_of, origin_of
 from entlink.model.tickets import TICKET_PAIRS
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.peer_messages import Request, Shelved
+from entlink.wire.peer_messages import CloseBooks, Request, Shelved
 from entlink.wire.records import (
     STAMP_BITS,
+    BookAddressed,
     BooksClosed,
     Doubt,
     Doubts,
@@ -37,6 +40,8 @@ class Tickets:
     def __init__(self, replica: Replica, peer: Channel, notes: Callable[[], TicketNotes]) -> None:
         self.restoring: set[str] = set()
         """The tickets that this end has asked the lead to restore, in this epoch."""
+        self.misaddressed: set[int] = set()
+        """The follower's books whose receivers are gone, as the lead may have yet to hear."""
         self._replica, self._book, self._shelf = replica, replica.book, replica.book.shelf
         self._peer = peer
         self._notes = notes
@@ -45,7 +50,8 @@ class Tickets:
         self._served = 0  # the latest epoch of this session
         self._theirs: Shelved | None = None
         self._has_open_gap = False
-        self._doubted_at: dict[int, int] = {}  # by epoch, when this process first had its doubts
+        self._ran_ns = self._looked_at = 0  # for how long a holder could have restored an order
+        self._doubted_at: dict[int, int] = {}  # by epoch: that time, when its doubts came
 
     # An order's steps
 
@@ -65,6 +71,28 @@ class Tickets:
         assert record.grant is not None
         book = self._shelf.open[record.book]
         self._notes().take((record.grant.seq - book.seq) // TICKET_PAIRS + 1, book, False)
+
+    def has_its_receiver(self, book: TicketBook) -> bool:
+        """At the receiver's end: whether no other application has taken that one's name."""
+        return self._book.owners.is_present(book.receiver, book.receiver_id)
+
+    def follow_applications(self) -> None:
+        """A book is for one application, and not for a later one of its name."""
+        for book in [*self._shelf.open.values()] if self._served else ():
+            self._close_if_misaddressed(book)
+
+    def _close_if_misaddressed(self, book: TicketBook) -> None:
+        is_right = book.receiver_id is not None and self.has_its_receiver(book)
+        if is_right or not self._is_incoming(book):
+            return
+        if self._book.leads:
+            self.close(BooksClosed(f"{book.lane}."))
+        else:
+            self.misaddressed.add(book.number)
+            self._peer.send(CloseBooks(f"{book.lane}."))
+
+    def _is_incoming(self, book: TicketBook) -> bool:
+        return (origin_of(book.lane) == ends_of(self._book.link)[0]) != self._book.leads
 
     # Doubts
 
@@ -130,7 +158,7 @@ class Tickets:
 
     def enter(self, epoch: Epoch, set_aside: Callable[[int], int] | None = None) -> None:
         """This end logs a new epoch. The lead says how it sets pair numbers aside."""
-        self._served = epoch.number
+        self._served, self.misaddressed = epoch.number, set()
         self._issuer = set_aside and Issuer(self._replica, self._notes(), epoch, set_aside)
 
     def allow(self, may_issue: bool) -> None:
@@ -145,31 +173,50 @@ class Tickets:
     def keep_house(self, retention_ns: int, now: int) -> bool:
         """Returns whether the link may have something to send.
 
-        A book is closed before any of its orders can expire. A doubt lasts as long as an order.
+        A book is closed before any of its orders can expire. A doubt lasts as long as an order,
+        in time during which both ends have run.
         """
-        facts, book = self._replica.facts, self._book
+        facts = self._replica.facts
         if self._issuer:
             self._issuer.close_older(now - retention_ns // 2)
-        if self._shelf.doubts and (self._issuer or self._replica.is_alone):
-            expired = book.marks.forgotten_through >> STAMP_BITS
-            for doubt in self._shelf.all_doubts():
-                since = self._doubted_at.setdefault(doubt.epoch, now)
-                if doubt.epoch <= expired or now - since >= retention_ns:
-                    self.amend(replace(doubt, is_over=True))
+        passed_ns, self._looked_at = min(now - self._looked_at, HOUSEKEEPING_NS), now
+        if self._shelf.doubts and self._can_restore(now):
+            self._ran_ns += passed_ns
+            self._drop_old_doubts(retention_ns)
         return facts != self._replica.facts
 
     # Facts
 
     def receive(self, fact: TicketFact, _: int) -> None:
+        owners = self._book.owners
+        self._replica.receive(fact)
         if type(fact) is TicketBook:
             self._notes().begin(fact, False)
-        self._replica.receive(fact)
+            if fact.receiver_id is not None:
+                self._close_if_misaddressed(fact)
+            elif self._is_incoming(fact) and (id := owners.id_of(fact.receiver)) is not None:
+                self._replica.publish(BookAddressed(fact.number, id), Pace.TWICE)
 
     def is_safe(self, fact: TicketFact, closed: Callable[[BooksClosed], None]) -> None:
         if type(fact) is BooksClosed:
+            self.misaddressed = {each for each in self.misaddressed if each in self._shelf.open}
             closed(fact)
-        elif type(fact) is TicketBook and self._issuer:
+        elif isinstance(fact, TicketBook | BookAddressed) and self._issuer:
             self._issuer.is_safe(fact)
+
+    def _can_restore(self, now: int) -> bool:
+        return self._replica.is_alone or bool(self._issuer and not self._peer.is_silent(now))
+
+    def _drop_old_doubts(self, retention_ns: int) -> None:
+        """Those that nobody needs any longer go sooner, if they would keep books from opening."""
+        known, since = self._shelf.all_doubts(), self._doubted_at
+        self._doubted_at = since = {d.epoch: since.get(d.epoch, self._ran_ns) for d in known}
+        expired = self._book.marks.forgotten_through >> STAMP_BITS
+        for doubt in known:
+            is_old = doubt.epoch <= expired or self._ran_ns - since[doubt.epoch] >= retention_ns
+            is_spare = doubt.is_cleared and self._shelf.doubt_count > MAX_DOUBTS_PER_LINK // 2
+            if is_old or is_spare:
+                self.amend(replace(doubt, is_over=True))
 
     def _used_end(self, book: TicketBook) -> int:
         """Orders are logged as they are taken, so a disk that has the latest lacks none."""

@@ -5,7 +5,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.node.api.absences import answer_cancel, deny_cancel, is_about, refused_on, unasked
-from entlink.node.api.look_up import if_meant, link_for
+from entlink.node.api.look_up import if_meant, link_for, link_in_doubt
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -25,13 +25,17 @@ def handle(
     name, ref = request.order, request.ref
     is_own = connection.may_place(name)
     is_operator = clients.is_operator(connection)
+    doubted = link_in_doubt(links, clients, name)
+    if doubted and if_meant(doubted, request) and doubted.doubts.status(connection, name):
+        connection.send(Ok(ref))  # The ticket's order, if it had one, cannot go on.
+        return
     link = link_for(links, connection, request)
     if link is None and (is_own or is_operator):
         link = if_meant(links.asked_on(name), request) or refused_on(links, request)
     incoming_on = if_meant(links.to(origin_of(name)), request)
     if link is None and incoming_on and not incoming_on.end.replica.caught_up:
         link = incoming_on  # This disk may have lost the order.
-    if link and knowledge.must_wait(link.end, name):
+    if link and link is not doubted and knowledge.must_wait(link.end, name):
         asked = link.placing.asked.get(name)
         if not (asked and asked.connection is None and (is_own or is_operator)):
             links.parking.park(name, link.end, connection, request, arrived or now)

@@ -12,6 +12,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
+from entlink.wire.records import Record
 
 
 def link_of(
@@ -117,13 +118,19 @@ def _only_peer(name: str, node: str) -> str | None:
     return ticket.peer if (ticket := parse_ticket(name)) else None
 
 
+def link_in_doubt(links: NodeLinks, clients: Clients, name: str) -> ServedLink | None:
+    """The link on which this is a ticket in doubt."""
+    link = links.by_peer.get(_only_peer(name, clients.config.name) or "")
+    return link if link and link.end.replica.caught_up and link.end.tickets.doubt_of(name) else None
+
+
 def _or_in_doubt(
     links: NodeLinks, clients: Clients, connection: ClientConnection, found: Status | Error
 ) -> Status | Error:
     """A ticket in doubt is `unconfirmed` only once its holder has been waited for."""
     if isinstance(found, Error) or found.state != "unknown":
         return found
-    link = links.by_peer.get(_only_peer(found.order, clients.config.name) or "")
+    link = link_in_doubt(links, clients, found.order)
     if not (link and (in_doubt := link.doubts.status(connection, found.order))):
         return found
     doubt, in_doubt.ref = link.end.tickets.doubt_of(found.order), found.ref
@@ -140,10 +147,15 @@ def _recorded(recorded: Recalled, ref: int) -> Status:
     peer, order, state, reason = recorded
     record, ticket = order.record, order.record.ticket
     found = Status(order.name, state, ref, reason, False, peer, ticket.receiver)
-    found.terms, found.chance, found.opened = ticket.terms, record.chance, record.opened
+    found.terms, found.chance, found.opened = ticket.terms, record.chance, _opened(record)
     found.committed, found.doubted = record.committed, record.both_ends_restarted
     found.acknowledged = record.cursors[0].through, record.cursors[1].through
     return found
+
+
+def _opened(record: Record) -> int:
+    """A restored order has lost the one that its clients know, and a ticket has no namesakes."""
+    return 0 if record.is_restored else record.opened
 
 
 def open_orders(
@@ -184,6 +196,7 @@ def _found(
     link: ServedLink, order: LinkOrder, connection: ClientConnection, ref: int, now: int
 ) -> Status:
     record, found = order.record, link.holders.status(order, now, ref)
+    found.opened = _opened(record)
     if found.state != "running" and record.verdict and record.verdict.refused:
         quote = refusal(found.reason) if found.reason else Quote(0.0)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)

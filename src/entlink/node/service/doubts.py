@@ -1,13 +1,16 @@
 """What the clients of one link do about their ticket books, and what they hear of any in doubt."""
 
+from collections import deque
+
 from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.link.tickets import restoring
+from entlink.link.tickets.shelf import first_pair
 from entlink.model.limits import MAX_PARKED, SILENT_HOLDER_NS, VERDICT_GRACE_NS
-from entlink.model.names import MADE_UP, app_of, flow_of, origin_of, pair_prefix
+from entlink.model.names import MADE_UP, app_of, flow_of, origin_of
 from entlink.model.orders import REASONS_OF_ABSENCE, Reason
 from entlink.model.tickets import TICKET_PAIRS, lane_prefix, may_use_ticket
 from entlink.node.clients import Clients
@@ -15,7 +18,18 @@ from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import CloseBooks, Restore
-from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted, BooksClosed, Doubt, RecordedVerdict
+from entlink.wire.records import (
+    RECEIVER,
+    STAMP_BITS,
+    Accepted,
+    BooksClosed,
+    Doubt,
+    RecordedVerdict,
+    TicketBook,
+)
+
+_NOTICES_AT_ONCE = 8
+"""A client reads so many in about a millisecond, so its orders do not wait behind them."""
 
 
 class DoubtedTickets:
@@ -24,7 +38,8 @@ class DoubtedTickets:
         self._shelf = end.book.shelf
         self._clients = clients
         self._retiring: dict[ClientConnection, dict[str, int]] = {}  # each `ref`, by its lane
-        self._told: dict[tuple[int, int], ClientConnection] = {}  # who has each notice
+        self._unnoted: dict[ClientConnection, list[TicketBook]] = {}  # whose notices it has
+        self._untold: dict[ClientConnection, deque[TicketBook]] = {}  # those to follow
 
     def status(self, connection: ClientConnection, name: str) -> client.Status | None:
         """Only the ticket's two applications and an operator are told of its doubt."""
@@ -64,9 +79,9 @@ class DoubtedTickets:
         return True
 
     def restored(self, order: LinkOrder) -> None:
-        """The order's row names its receiver, if that has the pairs."""
+        """A book of format 6 does not say which application its receiver was."""
         app = self._clients.config.applications.get(order.app)
-        if order.side == RECEIVER and app and not order.record.failure:
+        if order.side == RECEIVER and app and order.record.receiver_bases is None:
             self._end.replica.publish(Accepted(order.name, (), receiver_id=app.id), Pace.LATER)
 
     def retire(self, connection: ClientConnection, request: client.Retire, now: int) -> None:
@@ -89,8 +104,9 @@ class DoubtedTickets:
     def hung_up(self, connection: ClientConnection, now: int) -> bool:
         """A client begins new lanes with each connection. Returns whether it had open books."""
         self._retiring.pop(connection, None)
-        books, lanes = self._shelf.open.values(), _lanes_of(connection)
-        if has_books := any(book.lane.startswith(lanes) for book in books):
+        self._unnoted.pop(connection, None)
+        self._untold.pop(connection, None)
+        if has_books := bool(self._shelf.closed_by(BooksClosed(lanes := _lanes_of(connection)))):
             self._close(CloseBooks(lanes), now)
         return has_books
 
@@ -103,30 +119,46 @@ class DoubtedTickets:
 
     def tell_receivers(self) -> None:
         """One client of the receiver has each notice, until it has noted that or is gone."""
-        end, earlier, self._told = self._end, self._told, {}
+        end, self._untold = self._end, {}
+        told = {b.key for each, books in self._unnoted.items() if not each.closed for b in books}
+        willing: dict[str, list[ClientConnection]] = {}
+        for each in self._clients.connections.values() if self._shelf.doubts else ():
+            if each.acceptance and each.acceptance.doubts and not each.closed:
+                willing.setdefault(each.app, []).append(each)
         for doubt in self._shelf.all_doubts() if end.replica.caught_up else ():
             book = doubt.book
-            if doubt.is_noted or origin_of(book.lane) != end.config.peer:
+            if doubt.is_noted or book.key in told or origin_of(book.lane) != end.config.peer:
                 continue
-            if (told := earlier.get(book.key)) and not told.closed:
-                self._told[book.key] = told
-                continue
-            for each in self._clients.accepting(book.receiver, f"{book.lane}.{doubt.tickets[0]}"):
-                if each.acceptance and each.acceptance.doubts:
-                    self._told[book.key] = each
-                    tickets = end.config.peer, book.lane, list(doubt.tickets)
-                    pairs = pair_prefix(end.link, book.epoch, book.nonce), book.seq
-                    each.send(client.Doubt(*tickets, *pairs, book.first, TICKET_PAIRS))
-                    break
+            name = f"{book.lane}.{book.first}"
+            accepting = (each for each in willing.get(book.receiver, ()) if each.accepts(name))
+            if end.tickets.has_its_receiver(book) and (connection := next(accepting, None)):
+                self._untold.setdefault(connection, deque()).append(book)
+        for connection in self._untold:
+            self._tell_more(connection)
 
     def noted(self, connection: ClientConnection, noted: client.Noted) -> None:
         end = self._end
-        for doubt in self._shelf.all_doubts():
-            book = doubt.book
-            is_theirs = book.receiver == connection.app and origin_of(book.lane) == noted.peer
-            pairs = pair_prefix(end.link, book.epoch, book.nonce), book.seq
-            if is_theirs and pairs == (noted.prefix, noted.seq) and not doubt.is_noted:
-                end.tickets.amend(replace(doubt, is_noted=True))
+        doubt = self._shelf.doubt_from(noted.prefix.removeprefix(end.link), noted.seq)
+        is_new = doubt and not doubt.is_noted and origin_of(doubt.book.lane) == noted.peer
+        if doubt and is_new and self._is_party(connection, doubt):
+            end.tickets.amend(replace(doubt, is_noted=True))
+        self._tell_more(connection)
+
+    def _tell_more(self, connection: ClientConnection) -> None:
+        end, untold = self._end, self._untold.get(connection)
+        unnoted = [b for b in self._unnoted.pop(connection, ()) if self._to_be_noted(b)]
+        while untold and len(unnoted) < _NOTICES_AT_ONCE:
+            if doubt := self._to_be_noted(book := untold.popleft()):
+                tickets, pairs = doubt.numbers, first_pair(book, end.link)
+                lane = end.config.peer, book.lane
+                connection.send(client.Doubt(*lane, tickets, *pairs, book.first, TICKET_PAIRS))
+                unnoted.append(book)
+        if unnoted:
+            self._unnoted[connection] = unnoted
+
+    def _to_be_noted(self, book: TicketBook) -> Doubt | None:
+        doubt = self._shelf.doubt_from(*first_pair(book))
+        return None if doubt is None or doubt.is_noted else doubt
 
     def keep_house(self, listening_since: int, now: int) -> None:
         """A holder is waited for as after a sealed order."""
@@ -156,7 +188,7 @@ class DoubtedTickets:
     def _is_party(self, connection: ClientConnection, doubt: Doubt) -> bool:
         book, app = doubt.book, self._clients.config.applications.get(connection.app)
         if origin_of(book.lane) == self._end.config.peer:
-            return book.receiver == connection.app
+            return book.receiver == connection.app and self._end.tickets.has_its_receiver(book)
         return flow_of(book.lane) == connection.flow and bool(app and app.owns(book.app_id))
 
 

@@ -65,7 +65,9 @@ class OwedReports:
             return False
         start = max(request.through, request.send_from, order.cursor.through)
         is_named = names_all_from(record, start)
-        connection.send(self.outcome(connection, order, request.claim, has_gap=not is_named))
+        found = self.outcome(connection, order, request.claim, has_gap=not is_named)
+        found.opened = request.opened or found.opened  # A restored order had another.
+        connection.send(found)
         if is_named:
             for pairs in lost_pairs(end, order, connection.client, start, record.committed):
                 connection.send(pairs)

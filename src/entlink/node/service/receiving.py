@@ -54,6 +54,8 @@ class Receiving:
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
             self._end.cancel(order, self._reason(receiver, order.record.ticket, now), now)
+        elif order.record.book in self._end.tickets.misaddressed:
+            self._end.cancel(order, Reason.NOT_ACCEPTING, now)
         elif not self._end.leads and not self._has_time(order.record.ticket, now):
             self._end.cancel(order, Reason.OVERLOADED, now)
         else:

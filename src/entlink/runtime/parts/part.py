@@ -19,7 +19,12 @@ from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import PROCESSOR_PREFIX, RECORDER_PREFIX, is_hardware, is_node
+from entlink.runtime.config.network import (
+    PROCESSOR_PREFIX,
+    RECORDER_PREFIX,
+    is_hardware,
+    is_node,
+)
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
@@ -205,6 +210,8 @@ class _Part:
                     pause_ns = max(GC_EVERY_NS, int(heap.give_back() / GC_SHARE))
                     collect_at = max(collect_at, linux.now_ns()) + pause_ns
                 wait(wake_at)
+        if is_node(self._name):
+            linux.begin_saving()
         host.stop()
         self._limit_exit()
         log.info("stopped")

@@ -45,9 +45,9 @@ def carry_out(layout: Layout, node: str, wish: StopWish, address: Endpoint, call
             with connected(credentials) as clients:
                 departure = Departure(clients.values(), Depth.WITHOUT_SETS, wish.timeout_s)
                 departure.await_rest(check_is_wanted)
-                for number in (signal.SIGTERM, signal.SIGKILL):
-                    os.kill(pid, number)
-                    time.sleep(STOP_GRACE_S)
+                os.kill(pid, signal.SIGTERM)
+                linux.kill_after([pid], STOP_GRACE_S)
+                time.sleep(STOP_GRACE_S)  # This process ends with the node.
         except Exception:
             with suppress(OSError):
                 files.remove(holds)

@@ -429,8 +429,9 @@ class Fleet:
                 os.kill(child.pid, signal.SIGTERM)
                 os.kill(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
-            for child in children.values():
-                linux.is_readable(child.ended, deadline_s - time.monotonic())
+            for part, child in children.items():
+                if not linux.outwait(child.pid, child.ended, deadline_s):
+                    log.warning("%s has not stopped in time, and is killed", part)
         for part, child in children.items():
             self._kill(part, child)
         for part in children:
