@@ -12,6 +12,7 @@ import pytest
 from entlink.records.database import StoreError
 from entlink.records.rows import FINISHED, row_of
 from entlink.records.tables import ORDERS
+from entlink.records.urls import MALFORMED, read_url
 from entlink.wire import queries
 from entlink.wire.recording import HoldTotal, Totals
 from tests.support.postgres import LocalPostgres, need_postgres
@@ -146,7 +147,8 @@ def test_a_flipped_bit_in_a_pages_header_hides_no_row(open_host, tmp_path, seed)
 def test_a_bad_url_is_named_without_its_password(open_host, tmp_path, url):
     with pytest.raises(StoreError) as raised:
         open_host(url.format(tmp_path))
-    assert f"/records?host={tmp_path}" in str(raised.value)
+    is_named = f"/records?host={tmp_path}" in str(raised.value)
+    assert is_named if read_url(url.format(tmp_path)) else MALFORMED in str(raised.value)
     assert "s3cret" not in str(raised.value)
 
 

@@ -28,6 +28,18 @@ def measured(script):
     return int(subprocess.check_output(command, env=os.environ | heap.environment()))
 
 
+def test_another_thread_may_import_while_the_caches_are_found(monkeypatch):
+    class Importing(str):
+        def startswith(self, _):
+            monkeypatch.setitem(sys.modules, "imported meanwhile", os)
+            return False
+
+    monkeypatch.setitem(sys.modules, Importing("a module"), os)
+    monkeypatch.setitem(sys.modules, "a later module", os)
+    heap.forget_plans()
+    assert "imported meanwhile" in sys.modules
+
+
 @with_glibc
 def test_a_burst_is_given_back_from_below_what_outlives_it():
     kept_kb = measured("""

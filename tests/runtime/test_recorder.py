@@ -14,6 +14,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
+from entlink.records.feed import parts_of
 from entlink.runtime import linux
 from entlink.runtime.config import addresses, changes, rotation
 from entlink.runtime.config.export import export_host
@@ -26,12 +27,21 @@ from entlink.runtime.recorder.asking import NoStore, asking_store
 from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from entlink.wire.queries import GetState, GetUsage, StoreState, UsageAnswer
+from entlink.wire.queries import (
+    FollowOrders,
+    GetState,
+    GetUsage,
+    OrdersAnswer,
+    StoreState,
+    UsageAnswer,
+)
+from tests.records.test_going_back import dump, restore
 from tests.runtime.test_usage import assert_billed, usage
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.open_bugs import fails_if
 from tests.support.postgres import LocalPostgres, need_postgres
+from tests.support.recording import Host
 from tests.support.traffic import assert_serves
 
 PAIR = {("a", "b"): FAST}
@@ -142,6 +152,22 @@ def test_a_store_that_cannot_grow_takes_the_rest_afterwards(billed, capsys):
     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
     assert_stored(layout, 2)
     eventually(lambda: not trouble_of(layout, FIRST))
+
+
+def test_a_feed_turns_to_the_twin_of_a_store_that_cannot_grow(billed):
+    layout = billed.layout
+    with asking_store(layout, load_network(layout), PATIENCE_S, fresh=False) as store:
+        cursor = store.ask(FollowOrders(), OrdersAnswer).feed
+        pid = billed.supervisor.pids()[store.client.recorder.name]
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, 0))
+        assert_serves(layout)
+        eventually(lambda: len(store.ask(FollowOrders(after=cursor), OrdersAnswer).rows) == 2)
+
+
+def test_a_recorder_that_stops_leaves_all_in_its_file(billed, tmp_path):
+    billed.supervisor.stop(FIRST)
+    with closing(Host(shutil.copy(billed.layout.store_file(FIRST), tmp_path / "copy.db"))) as copy:
+        assert len(copy.rows()) == 1
 
 
 def test_a_long_query_does_not_stall_the_shipping(billed):
@@ -347,6 +373,22 @@ def test_a_database_that_goes_away_and_comes_back_misses_nothing(postgres, make_
     assert not (layout.directory / "records").exists()
 
 
+def test_a_database_that_is_restored_under_its_recorder_fills_itself(postgres, make_cluster):
+    layout = make_cluster(PAIR, records=(url := postgres.new_database())).layout
+    assert_serves(layout)
+    assert_stored(layout, 1, [FIRST])
+    with closing(Host(url)) as operator:
+        dump(operator)
+        assert_serves(layout)
+        assert_stored(layout, 2, [FIRST])
+        cursor = ask_only(layout, FIRST, FollowOrders(), OrdersAnswer).feed
+        restore(operator)
+    assert_serves(layout)
+    assert_stored(layout, 3, [FIRST])
+    page = eventually(lambda: ask_only(layout, FIRST, FollowOrders(after=cursor), OrdersAnswer))
+    assert len(page.rows) >= 2 and parts_of(page.feed)[1]
+
+
 def test_bills_move_to_a_database_which_two_recorders_then_share(postgres, billed, tmp_path):
     layout, url = billed.layout, postgres.new_database()
     forget_at_nodes(billed)
@@ -414,10 +456,10 @@ def test_only_the_hosts_of_recorders_get_the_password(tmp_path):
 @pytest.mark.parametrize(
     ("url", "named"),
     [
-        ("mysql://me:s3cret@localhost/bills", "mysql://localhost/bills is no URL"),
-        ("postgresql://me:s3cret@localhost:x/bills", "postgresql://localhost:x/bills is no URL"),
+        ("mysql://me:s3cret@localhost/bills", "is no URL like postgresql://"),
+        ("postgresql://me:s3cret@localhost:x/bills", "is no URL like postgresql://"),
         ("password=s3cret", "no URL"),
-        ("postgresql://me:s3cret@/bills?host={}", "postgresql://me@/bills"),
+        ("postgresql://me:s3cret@/bills?host={}", "postgresql:///bills?host="),
     ],
 )
 def test_a_bad_url_is_named_without_its_password(tmp_path, capsys, url, named):

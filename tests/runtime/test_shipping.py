@@ -8,7 +8,7 @@ from entlink.runtime.recorder.keeper import Keeper
 from entlink.runtime.recorder.settings import read_settings
 from entlink.runtime.setup import create_network
 from entlink.wire import recording
-from entlink.wire.recording import Batch, Hello, Stored, from_recorder, line_of
+from entlink.wire.recording import Batch, Hello, Query, Reply, Stored, from_recorder, line_of
 from tests.support.cluster import FAST, PATIENCE_S
 from tests.support.recording import order
 
@@ -36,7 +36,7 @@ async def connected(folder, answer=None):
     await keeper.open(settings.place)
     others = asyncio.all_tasks()
     async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as tasks:
-        shipping.Shipping(tasks, keeper, settings, answer, lambda: None)
+        shipping.Shipping(tasks, keeper, settings, answer, lambda: None, lambda: False)
         node = Node(*(streams := await calls.get()))
         assert isinstance(await node.hear(), Hello)
         yield node
@@ -62,5 +62,29 @@ def test_a_node_that_has_sent_all_it_may_waits_for_no_timer(tmp_path, monkeypatc
                 stored = await node.hear()
                 assert isinstance(stored, Stored)
                 unconfirmed = {n: size for n, size in unconfirmed.items() if n > stored.number}
+
+    asyncio.run(play())
+
+
+def test_questions_beyond_the_line_are_told_so_and_those_in_it_expire(tmp_path, monkeypatch):
+    monkeypatch.setattr(shipping, "MAX_QUERIES", 2)
+    monkeypatch.setattr(shipping, "STORE_PATIENCE_S", 1)
+
+    async def play():
+        expired = asyncio.Queue()
+
+        async def answer(_, body):
+            try:
+                return body or await asyncio.Future()
+            finally:
+                expired.put_nowait(None)
+
+        async with connected(tmp_path, answer) as node:
+            for ref in range(3):
+                node.send(Query(ref, b""))
+            assert await node.hear() == Reply(2, b"", is_busy=True)
+            await expired.get(), await expired.get()
+            node.send(Query(3, b"quick"))
+            assert await node.hear() == Reply(3, b"quick")
 
     asyncio.run(play())

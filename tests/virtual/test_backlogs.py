@@ -1,5 +1,7 @@
 """All that a node has for the stores gets there in bounded lines, or the node says so."""
 
+from collections import Counter
+
 import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -7,25 +9,27 @@ from msgspec.structs import replace
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
 from entlink.model.time import SECOND
-from entlink.node.recording import shipment
+from entlink.node.recording import questions, shipment
 from entlink.storage import archive
 from entlink.storage.interface import ArchivedOrder
+from entlink.wire import client_messages as wire
 from entlink.wire import notes, recording
 from entlink.wire.queries import GetLevels, ListWindows
 from entlink.wire.recording import HoldTotal, Note, OldUsage, RefusalTotal, Totals
 from entlink.wire.usage import HOUR_S, NOTHING
 from tests.support.bills import agreed, checkpointed, fulfil, recorded_cluster, restart
 from tests.support.disks import acknowledged
+from tests.support.raw_client import RawClient
 from tests.support.virtual import key, link
-from tests.support.windows import DAY_S, Desk, network
+from tests.support.windows import APPS, DAY_S, Desk, network
 from tests.virtual.test_archive_copy import end_of
 
-APPS = 20_000
+FLOWS = 20_000
 
 
 def storm(hour):
     kind = 0, Reason.OVERLOADED, None, 1, []
-    return Totals(1, [], [RefusalTotal("a:b", hour, f"a/app{n}", *kind) for n in range(APPS)])
+    return Totals(1, [], [RefusalTotal("a:b", hour, f"a/app{n}", *kind) for n in range(FLOWS)])
 
 
 @pytest.mark.parametrize("is_on_disk", [False, True])
@@ -52,7 +56,7 @@ def test_a_long_note_comes_in_short_lines_even_if_a_disk_has_it_whole(monkeypatc
     recorder.watch = stop_within_the_note
     recorder.revive()
     cluster.run(20)
-    assert [level.refused for level in recorder.ask(GetLevels()).levels] == [APPS]
+    assert [level.refused for level in recorder.ask(GetLevels()).levels] == [FLOWS]
     assert max(sizes) < 200_000 < len(msgpack.encode(note)) / 2
 
 
@@ -60,11 +64,11 @@ def test_parts_keep_every_item_and_only_the_last_vouches_for_them():
     def parts_of(note):
         return [msgpack.decode(each, type=Note) for each in notes.parts_of(msgpack.encode(note))]
 
-    holds = [HoldTotal("a:b", 1, f"a/app{n}", 0, "bob", 0, 8, 1) for n in range(APPS)]
+    holds = [HoldTotal("a:b", 1, f"a/app{n}", 0, "bob", 0, 8, 1) for n in range(FLOWS)]
     parts = parts_of(totals := replace(storm(1), holds=holds))
     assert [each for part in parts for each in part.holds] == totals.holds
     assert [each for part in parts for each in part.refusals] == totals.refusals
-    rows = [((1, f"a/app{n}", "bob", 0), (1, tuple(NOTHING))) for n in range(APPS)]
+    rows = [((1, f"a/app{n}", "bob", 0), (1, tuple(NOTHING))) for n in range(FLOWS)]
     *others, last = parts = parts_of(OldUsage("a:b", rows, (0, 9)))
     assert [row for part in parts for row in part.rows] == rows
     assert ({part.covered for part in others}, last.covered) == ({None}, (0, 9))
@@ -125,3 +129,22 @@ def test_an_emptied_store_gets_the_windows_whose_notes_have_expired():
     recorder.revive()
     cluster.run(10)
     assert recorder.ask(ListWindows()).rows == [("a:b", window)]
+
+
+def test_one_applications_look_ups_leave_places_for_anothers(monkeypatch):
+    monkeypatch.setattr(questions, "MAX_LOOK_UPS", 8)
+    cluster, read, asked = network(stores=1), recording.from_node, []
+    monkeypatch.setattr(recording, "from_node", lambda data: asked.append(read(data)) or asked[-1])
+    cluster.run(1)
+    flood, other = (RawClient(cluster, "a", app) for app in APPS[:2])
+    cluster.recorders[0].pause()
+    for client, names in (flood, ["\0", *range(20)]), (other, ["mine"]):
+        for ref, name in enumerate(names):
+            client.write(client.line("look_up", ref=ref, order=f"a/app/{name}"))
+        cluster.run(0.05)
+    cluster.recorders[0].resume()
+    cluster.run(0.5)
+    states = Counter(each.state for each in flood.of_type(wire.Status))
+    assert states == {"unknown": 5, "catching_up": 16}
+    names = [each.name for each in asked if isinstance(each, recording.AskName)]
+    assert names == [f"a/app/{name}" for name in (*range(4), "mine")]

@@ -36,6 +36,11 @@ def order_name(node: str, app: str, order_id: str) -> str:
     return f"{node}/{app}/{order_id}"
 
 
+def may_name_an_order(text: str) -> bool:
+    """A client may look up any text. Only such a one can be given to a record store."""
+    return text.isascii() and text.isprintable() and text.count("/") >= 2
+
+
 def is_quote(name: str) -> bool:
     """A request for a quote is named like an order, with an ID that no order can have."""
     return "/?" in name

@@ -1,6 +1,5 @@
 """The little that the store needs of a database. Only this differs between the two that it has."""
 
-import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -45,7 +44,7 @@ class Database(ABC):
             try:
                 self._begin(writes=writes)
                 yield
-                self.run("COMMIT")
+                self._commit()
             except BaseException:
                 with suppress(Exception):  # The failure may have ended the transaction.
                     self.run("ROLLBACK")
@@ -89,6 +88,13 @@ class Database(ABC):
         """A checksum of their definitions, if there are any and damage can change them."""
         return 0
 
+    def _commit(self) -> None:
+        self.run("COMMIT")
+
+    def origin(self, table: Table) -> int:
+        """It changes if a restore makes the table anew, and leaves this connection open."""
+        return 0
+
     @abstractmethod
     def run(self, sql: str, *values: object) -> list[Any]:
         """Each `?` stands for a value."""
@@ -126,7 +132,3 @@ class Database(ABC):
 
 def marks(count: int) -> str:
     return f"({', '.join('?' * count) or 'NULL'})"
-
-
-def without_password(url: str) -> str:
-    return re.sub(r"(://[^:/]*):.*@", r"\1@", re.sub(r"(?i)(password=)[^&]*", r"\1...", url))

@@ -45,6 +45,23 @@ def position(store: Store, cursor: str, length: int = 1) -> list[int]:
     return [0] * length
 
 
+def has_lost_past_of(store: Store, feed: str) -> bool:
+    """Whether this cursor of a feed of rows is from the twin, or from before a restore."""
+    place, _ = parts_of(feed)
+    return bool(place) and position(store, place) != [int(place.rpartition("-")[2])]
+
+
+def after_restore(feed: str, now_ms: int) -> str:
+    """The feed may have had the outcome of any earlier order, which the only store has lost."""
+    return f"{parts_of(feed)[0]}.{now_ms}" if now_ms else feed
+
+
+def parts_of(feed: str) -> tuple[str, int]:
+    """The cursor without what `after_restore` has added, and that time, or 0."""
+    found = re.fullmatch(r"(.+)\.([0-9]{1,18})", feed)
+    return (found[1], int(found[2])) if found else (feed, 0)
+
+
 def changes(store: Store, question: GetChanges) -> Changes:
     """Spans come only on the last page, as the rows that they vouch for may have changed since."""
     db, (after, spans_after) = store.db, position(store, question.after, 2)

@@ -10,7 +10,7 @@ from entlink.model.orders import Quote, Reason
 from entlink.model.windows import Window
 from entlink.records import feed, tables
 from entlink.records.database import marks
-from entlink.records.rows import NO_HOUR, NOBODY, Row
+from entlink.records.rows import FINISHED, NO_HOUR, NOBODY, Row
 from entlink.records.selecting import bookmark, condition, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
 from entlink.records.tables import ORDERS
@@ -66,7 +66,9 @@ def _is_by(link: str, other: str, step: int) -> bool:
 
 
 def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
-    of, (after,) = question.of, feed.position(store, question.after)
+    """An order from before a restore comes only once it has finished, so that none is undone."""
+    place, restored_ms = feed.parts_of(question.after)
+    of, (after,) = question.of, feed.position(store, place)
     head, (wanted, values) = store.counts()["changes"], condition(of, question.outcomes)
     last = "SELECT change FROM orders WHERE change > ? ORDER BY change LIMIT 1 OFFSET ?"
     through = store.db.one(last, after, _CHANGES_A_PAGE - 1) or head
@@ -76,8 +78,10 @@ def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
     rows = list(map(Row._make, store.db.select(window, sql, after, through, *values)))
     through = rows[-1].change if len(rows) == question.limit else through
     store.db.check_whole(ORDERS, feed.BETWEEN, after, through, by="change")
-    links, cursor = set(links_in(of, {row.link for row in rows})), feed.cursor(store, through)
-    shown = [_shown(row) for row in rows if row.link in links]
+    links = set(links_in(of, {row.link for row in rows}))
+    cursor = feed.after_restore(feed.cursor(store, through), restored_ms)
+    news = (row for row in rows if row.phase == FINISHED or row.admitted_ms >= restored_ms)
+    shown = [_shown(row) for row in news if row.link in links]
     return OrdersAnswer(shown, cursor, cursor if through < head else None)
 
 

@@ -1,5 +1,6 @@
 """A store in a PostgreSQL database, to which several recorders may write."""
 
+import os
 import zlib
 from collections.abc import Sequence
 from typing import Any
@@ -8,7 +9,8 @@ import psycopg
 from msgspec import DecodeError
 from psycopg.conninfo import conninfo_to_dict
 
-from entlink.records.database import Database, StoreError, Table, Values, without_password
+from entlink.records.database import Database, StoreError, Table, Values
+from entlink.records.urls import MALFORMED, read_url, without_password
 
 _WRITERS_LOCK = int.from_bytes(b"entlink")
 _BYTES_AN_ORDER = 600
@@ -23,6 +25,7 @@ _SETTINGS = (
     "lock_timeout = '60s'",
     "jit = off",
 )
+_DECLINES_TLS = "does not support SSL", "pg_hba.conf"
 
 
 class Postgres(Database):
@@ -31,15 +34,13 @@ class Postgres(Database):
     def __init__(self, url: str) -> None:
         self.place = without_password(url)
         try:
-            if not url.startswith(("postgresql://", "postgres://")):
-                raise StoreError(self.place, "a database's URL must begin with postgresql://")
+            if not read_url(url):
+                raise StoreError(self.place, MALFORMED)
             given: dict[str, Any] = conninfo_to_dict(url)
         except psycopg.Error:  # Its message may quote the password.
             raise StoreError(self.place, "the URL is malformed") from None
-        if "@" in f"{given.get('host')}{given.get('port')}{given.get('dbname')}":
-            raise StoreError(self.place, "write `@` as %40 and `/` as %2F in the URL's password")
         with self.named_errors():
-            self._db = psycopg.connect(autocommit=True, **(_PATIENCE | given))
+            self._db = _connect(_PATIENCE | _certificate() | given | {"client_encoding": "UTF8"})
             for setting in _SETTINGS:
                 self.run(f"SET {setting}")
             if self.one("SHOW synchronous_commit") == "off":  # Nodes delete what is confirmed.
@@ -52,6 +53,9 @@ class Postgres(Database):
     def has(self, table: Table) -> bool:
         tables = "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = ?"
         return bool(self.run(tables, table.name))
+
+    def origin(self, table: Table) -> int:
+        return int(self.one(f"SELECT pg_relation_filenode('{table.name}')::int8"))
 
     def create(self, table: Table) -> None:
         columns = ", ".join(f"{c} {t}" for c, t in table.columns.items())
@@ -102,3 +106,24 @@ class Postgres(Database):
         if isinstance(error, psycopg.Error | DecodeError | zlib.error):
             return StoreError(self.place, " ".join(str(error).split()))
         return None
+
+
+def _certificate() -> dict[str, Any]:
+    """libpq looks for one in the home folder, and gives TLS up if a service may not go there."""
+    try:
+        os.stat(os.path.expanduser("~/.postgresql/postgresql.crt"))
+    except OSError as error:
+        if isinstance(error, PermissionError) and "PGSSLCERT" not in os.environ:
+            return {"sslcert": f"{os.devnull}/none"}
+    return {}
+
+
+def _connect(settings: dict[str, Any]) -> psycopg.Connection[Any]:
+    """By default libpq goes on without TLS after any failure, and not only if the server must."""
+    if not ({"sslmode", "service"} & settings.keys() or "PGSSLMODE" in os.environ):
+        try:
+            return psycopg.connect(autocommit=True, sslmode="require", **settings)
+        except psycopg.OperationalError as error:
+            if not any(words in str(error) for words in _DECLINES_TLS):
+                raise
+    return psycopg.connect(autocommit=True, **settings)

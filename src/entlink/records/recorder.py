@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
-from entlink.model.windows import MAX_WINDOWS, Window, news_among
-from entlink.records import feed, listing, rows, tables, upkeep
+from entlink.records import feed, rows, tables, upkeep
+from entlink.records.questions import Questions
 from entlink.records.repeats import Repeats
-from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
+from entlink.records.rows import FINISHED, OPEN, Row
 from entlink.records.store import Store, Writer
 from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS, Entries, NoteKey
 from entlink.wire import recording
@@ -25,7 +25,6 @@ from entlink.wire.recording import (
     AskName,
     AskOpen,
     Copies,
-    Copy,
     Hello,
     Hurry,
     OldUsage,
@@ -57,7 +56,7 @@ class Recorder:
         self._lone: dict[str, dict[str, Span]] = {}  # by node and link
         self._repeats = Repeats()
         self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
-        self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
+        self._questions = Questions(store)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
         self._hurries = 0
         self._answered: dict[str, tuple[int, int]] = {}  # by link, a span's `hurry` and its end
@@ -74,7 +73,8 @@ class Recorder:
 
     def forget(self, node: str) -> None:
         """The node's connection has ended. Its batches must not be confirmed on the next."""
-        for by_node in self._unconfirmed, self._questions, self._links, self._lone:
+        self._questions.forget(node)
+        for by_node in self._unconfirmed, self._links, self._lone:
             by_node.pop(node, None)
 
     def links(self, node: str) -> list[str]:
@@ -83,7 +83,7 @@ class Recorder:
 
     def receive(self, node: str, message: Batch | AskOpen | AskName) -> None:
         if isinstance(message, AskOpen | AskName):
-            self._questions[node].append(message)
+            self._questions.add(node, message)
             self.is_urgent = True
             return
         self._take(node, message)
@@ -94,10 +94,9 @@ class Recorder:
         self.backlog += 1 + len(message.finished) + len(message.open) + len(message.notes)
         self.is_urgent |= bool(message.hurried) or self.backlog >= FULL_BACKLOG
 
-    def commit(self, now_s: int) -> list[tuple[str, Stored | Copies]]:
+    def commit(self, now_s: int, *, is_filling: bool = False) -> list[tuple[str, Stored | Copies]]:
         """Store all that has been received in one transaction. Returns what to send to whom."""
         batches = [(node, batch) for node, each in self._unconfirmed.items() for batch in each]
-        questions, self._questions = self._questions, defaultdict(list)
         self._unconfirmed.clear()
         self.backlog, self.is_urgent = 0, False
         last = {(node, batch.worker): batch for node, batch in batches}
@@ -107,11 +106,8 @@ class Recorder:
         awaited = dict.fromkeys((node, each.worker) for node, each in batches if not each.can_wait)
         replies: list[tuple[str, Stored | Copies]]
         replies = [(node, Stored(worker, last[node, worker].number)) for node, worker in awaited]
-        if asked := [(node, each) for node, own in questions.items() for each in own]:
-            links = {q.link for _, q in asked if isinstance(q, AskOpen) and q.wants_windows}
-            with self.store.db.transaction(writes=False):
-                windows = listing.windows_of(self.store, [*links])
-                replies += [(node, self._copies(node, q, windows, now_s)) for node, q in asked]
+        replies += self._questions.answer(now_s, is_filling=is_filling)
+        self.is_urgent = self._questions.are_waiting
         return replies
 
     def take_lone_spans(self) -> list[Span]:
@@ -205,41 +201,6 @@ class Recorder:
             self._repeats, self._lone, self._answered = Repeats(), {}, {}
             self._unconfirmed.clear()
             raise
-
-    # What an end asks
-
-    def _copies(
-        self, node: str, question: AskOpen | AskName, windows: dict[str, list[Window]], now_s: int
-    ) -> Copies:
-        answer = Copies(question.ref, [], [])
-        if isinstance(question, AskName):
-            since_ms = now_s * 1000 - question.within_ms
-            links = [link for link in self.store.known() if node in ends_of(link)]
-            named = self.store.named(question.name, links)
-            last = {row.link: row for row in reversed(named)}.values()
-            answer.found += [_copy(row) for row in last if _may_have_run(row, since_ms)]
-        elif self._is_own(node, question.link):
-            kept = news_among(windows[question.link] if question.wants_windows else (), {})
-            answer.windows = tuple(sorted(kept, key=lambda each: each.end_ms)[-MAX_WINDOWS:])
-            for order in question.orders:
-                hour = NO_HOUR if order.hour is None else order.hour
-                for row in self.store.named(order.name, [question.link]):
-                    if (row.hour, row.opened) == (hour, order.opened):
-                        answer.found.append(_copy(row))
-                    elif row.opened > order.opened and row.submitted == order.submitted is not None:
-                        answer.readmitted.append(order.name)
-        return answer
-
-
-def _copy(row: Row) -> Copy:
-    return Copy(row.link, rows.record_of(row), row.phase != FINISHED)
-
-
-def _may_have_run(row: Row, since_ms: int) -> bool:
-    record = rows.record_of(row)
-    lasted_ms = record.decided_after_us / 1000 or record.ticket.terms.deadline_ms
-    admitted_ms = row.admitted_ms or (row.hour + 1) * HOUR_MS
-    return row.phase == OPEN or row.hour == NO_HOUR or admitted_ms + lasted_ms >= since_ms
 
 
 def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:

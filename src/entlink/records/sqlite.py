@@ -4,19 +4,20 @@ SQLite notices only damage to its own structures, so each row has a checksum as 
 Even that damage can hide rows from a query. So each index has a *mirror*, which is read as well.
 """
 
-import os
+import secrets
 import shutil
 import sqlite3
 import zlib
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from itertools import chain
 from typing import Any
 
 from msgspec import DecodeError, msgpack
 
 from entlink.records.database import Database, StoreError, Table, Values, marks
+from entlink.records.file_header import STAMPS, FileHeader, identity, is_between
 
 IN_MEMORY = ":memory:"
 _PAGE = 4096
@@ -40,6 +41,8 @@ _CHECKED_WHOLE_BYTES = 1 << 30
 """The log of writes cannot be emptied during a read, so a larger file is only read in parts."""
 _IN_MIRROR = "checksum >= 0"
 """Every row meets this. No other query says so, and therefore none goes by a mirror."""
+_MIXED = -1
+"""In place of a stamp, it marks the file as damaged for good. Closing it hides every other sign."""
 
 _encode = msgpack.Encoder().encode
 
@@ -47,19 +50,25 @@ _encode = msgpack.Encoder().encode
 class Sqlite(Database):
     def __init__(self, path: str) -> None:
         self.place = path
-        with self.named_errors():
-            if path != IN_MEMORY and not os.path.exists(path):
-                os.close(os.open(path, os.O_CREAT, 0o600))
+        self._header: FileHeader | None = None
+        self._file_stamp: int | None = None
+        """The last that this connection has seen in the file itself."""
+        self._changes_before = 0
+        with self.named_errors(), ExitStack() as undo:
+            if path != IN_MEMORY:
+                self._header = undo.enter_context(closing(FileHeader(path)))
             self._db = sqlite3.connect(
                 path, timeout=30, isolation_level=None, check_same_thread=False
             )
-            try:
-                for setting in _SETTINGS:
-                    self.run(f"PRAGMA {setting}")
-            except sqlite3.Error:
-                self.close()
-                raise
+            undo.callback(self._db.close)
+            if self._header and self._header.file != identity(path):
+                raise StoreError(path, "it has just been deleted or replaced")
+            if self._header and self._header.is_unwritable:
+                raise StoreError(path, "its header names an unknown format", is_damage=True)
+            for setting in _SETTINGS:
+                self.run(f"PRAGMA {setting}")
             self.default_max_bytes = self._disk()[0] // 10
+            undo.pop_all()
 
     def run(self, sql: str, *values: object) -> list[Any]:
         return self._db.execute(sql, values).fetchall()
@@ -159,6 +168,8 @@ class Sqlite(Database):
 
     def close(self) -> None:
         self._db.close()
+        if self._header:
+            self._header.close()
 
     def _disk(self) -> tuple[int, int]:
         """Its size, and its free bytes."""
@@ -169,8 +180,37 @@ class Sqlite(Database):
 
     def _begin(self, *, writes: bool) -> None:
         self.run("BEGIN IMMEDIATE" if writes else "BEGIN")
+        self._changes_before = self._db.total_changes
+        if self._header:
+            self._check_stamps(self._header)
         if writes:
             self.run(f"PRAGMA max_page_count = {min(self.space(0)[1] // _PAGE, 1 << 30)}")
+
+    def _check_stamps(self, header: FileHeader) -> None:
+        noted, last = self.one("PRAGMA application_id"), self.one("PRAGMA user_version")
+        firsts = {noted, noted if self._file_stamp is None else self._file_stamp}
+        for _ in range(2):  # Another process may be writing the header.
+            stamp = header.stamp
+            if last != _MIXED and all(is_between(first, stamp, last) for first in firsts):
+                self._file_stamp = stamp
+                return
+        with suppress(sqlite3.Error):
+            self.run("ROLLBACK")
+            self.run(f"PRAGMA user_version = {_MIXED}")
+        raise StoreError(self.place, "its file is not the one that its log is for", is_damage=True)
+
+    def _commit(self) -> None:
+        if not (header := self._header) or self._db.total_changes == self._changes_before:
+            super()._commit()
+            return
+        if self.one("PRAGMA application_id") != self._file_stamp:
+            header.sync()  # Or a power cut could take the file back before this stamp.
+            self.run(f"PRAGMA application_id = {self._file_stamp}")
+        last = self.one("PRAGMA user_version") or secrets.randbelow(STAMPS)
+        self.run(f"PRAGMA user_version = {(last + 1) % STAMPS}")
+        super()._commit()
+        if header.stamp == (last + 1) % STAMPS:  # It has emptied the log into the file.
+            self._file_stamp = header.stamp
 
     def _named(self, error: Exception) -> StoreError | None:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF

@@ -7,14 +7,16 @@ from typing import Self
 
 from msgspec import msgpack
 
-from entlink.model.names import origin_of
+from entlink.model.names import may_name_an_order, origin_of
 from entlink.records import tables
+from entlink.records.continuity import Continuity
 from entlink.records.coverage import RECALLED_MS, Known, widened
-from entlink.records.database import Database, StoreError, Values, marks, without_password
+from entlink.records.database import Database, StoreError, Values, marks
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
 from entlink.records.rows import LAPSED, OPEN, Row
 from entlink.records.sqlite import Sqlite
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
+from entlink.records.urls import without_password
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
@@ -42,6 +44,7 @@ class Store:
         self.max_bytes = max_bytes or db.default_max_bytes
         self._run: int | None = run
         self._memory = _Memory()
+        self._continuity = Continuity(db)
 
     @classmethod
     def open(cls, place: str, *, run: int, max_bytes: int | None = None) -> Self:
@@ -71,6 +74,7 @@ class Store:
                 raise StoreError(db.place, f"it has format {counts['version']}, and {known}")
             if counts["layout"] != db.layout(every):
                 raise StoreError(db.place, "its tables are not those of a store", is_damage=True)
+            self._continuity.reached = self._continuity.point(counts["changes"])
 
     def close(self) -> None:
         self.db.close()
@@ -95,6 +99,7 @@ class Store:
         memory, self._memory = self._memory, _Memory()
         with self.db.transaction(writes=True):
             writer = Writer(self, memory, now_s)
+            self._continuity.check(writer.counts["changes"])
             first_change = writer.counts["changes"] + 1
             yield writer
             writer.finish()
@@ -103,6 +108,8 @@ class Store:
                 kept = f"SELECT first_change FROM runs ORDER BY 1 DESC LIMIT {_KEPT_RUNS}"
                 self.db.run(f"DELETE FROM runs WHERE first_change NOT IN ({kept})")
                 self._run = None
+            reached = self._continuity.point(writer.counts["changes"])
+        self._continuity.reached = reached
         self._memory, memory.as_of = memory, writer.counts["changes"]
 
     # These need a transaction.
@@ -120,7 +127,8 @@ class Store:
 
     def named(self, name: str, links: Iterable[str]) -> list[Row]:
         """The newest first."""
-        found = named(self.db, ((link, name) for link in links if origin_of(name) in link)).values()
+        own = (link for link in links if origin_of(name) in link) if may_name_an_order(name) else ()
+        found = named(self.db, ((link, name) for link in own)).values()
         return sorted(found, key=lambda row: (row.hour, row.admitted_ms, row.opened), reverse=True)
 
 

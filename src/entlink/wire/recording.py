@@ -216,11 +216,15 @@ class Copies(_Message):
     """The names in `AskOpen` that the link has in a row with the same `submitted`, which is not
     None, and a higher `opened`."""
     windows: tuple[Window, ...] = ()
+    is_busy: bool = False
+    """The store has not looked, as it has too many look-ups, or is filling."""
 
 
 class Reply(_Message):
     ref: int
     body: bytes
+    is_busy: bool = False
+    """It has no body, as too many questions are under way."""
 
 
 # From the node
@@ -289,6 +293,8 @@ class AskName(_Message):
     name: str
     within_ms: int
     """Leave out an order that ended longer ago than this, as its name may have been used again."""
+    asker: str = ""
+    """The application, which takes turns with the others."""
 
 
 class Query(_Message):

@@ -15,6 +15,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.recording.service import Recording
 from entlink.wire import client_messages as client
 from entlink.wire import queries
+from entlink.wire.recording import Reply
 from entlink.wire.usage import HOUR_S
 
 PAUSE_NS = SECOND // 10
@@ -67,11 +68,11 @@ class Past:
             return queries.GetUsage(of, request.per, request.after, request.limit)
         return queries.ListOrders(of, (), request.newest_first, request.after, request.limit)
 
-    def _answer(self, asked: _Asked, body: bytes | None, now: int) -> None:
+    def _answer(self, asked: _Asked, reply: Reply | None, now: int) -> None:
         """A store's failure names its file or database, which is for operators alone."""
         connection, ref = asked.connection, asked.ref
         try:
-            answer = body and _decode(body)
+            answer = reply and reply.body and _decode(reply.body)
         except DecodeError:
             answer = None
         match answer:
@@ -85,6 +86,9 @@ class Past:
                 self._turn = asked.turn + 1
                 self._ask(asked._replace(turn=self._turn, tries=asked.tries - 1), now)
                 return
+            case _ if reply and reply.is_busy:
+                why = "the record stores have too many questions: ask again"
+                connection.send(client.Error("busy", why, ref))
             case _:
                 why = "no record store answers now; orders go on, and are recorded later"
                 connection.send(client.Error("no_store", why, ref))

@@ -8,7 +8,7 @@ from entlink.link import stages
 from entlink.link.history import rules
 from entlink.link.history.owners import Owners
 from entlink.link.order import LinkOrder
-from entlink.model.names import ends_of, origin_of
+from entlink.model.names import ends_of, may_name_an_order, origin_of
 from entlink.model.orders import Reason
 from entlink.model.time import SECOND
 from entlink.node.clients import Clients
@@ -38,11 +38,16 @@ def ask_stores(
 ) -> None:
     """`then` gets the name's last order if this client may see it, and the time, perhaps at once.
 
-    Its second argument says that this node has lost orders, and that no store has answered.
+    Its second argument says that no store has answered, and that they are too busy for this
+    application, or that this node has lost orders.
     """
     since, node = now - clients.config.retention_s * SECOND, clients.config.name
     doubted_at = max([links.inquiries.started_at, *(link.end.replica.cold_at for link in links)])
-    if not links.recording.has_stores or doubted_at <= since:
+    if (
+        not links.recording.has_stores
+        or doubted_at <= since
+        or not may_name_an_order(request.order)
+    ):
         then(None, False, now)
         return
     has_lost = any(
@@ -53,11 +58,11 @@ def ask_stores(
         if origin_of(request.order) in (node, end.config.peer)
     )
 
-    def answered(copies: list[Copy] | None, now: int) -> None:
+    def answered(copies: list[Copy] | None, is_busy: bool, now: int) -> None:
         found = _last(clients, connection, request.peer, copies) if copies else None
-        then(found, has_lost and copies is None, now)
+        then(found, (has_lost or is_busy) and copies is None, now)
 
-    links.recording.find(request.order, answered, now, asks_all=has_lost)
+    links.recording.find(request.order, connection.app, answered, now, asks_all=has_lost)
 
 
 def has_unasked_terms(order: LinkOrder) -> bool:

@@ -214,7 +214,7 @@ class Recording:
         return bool(self._stores)
 
     def ask(
-        self, body: bytes, then: Callable[[bytes | None, int], None], now: int, turn: int = 0
+        self, body: bytes, then: Callable[[Reply | None, int], None], now: int, turn: int = 0
     ) -> None:
         """Pass a query on to the store whose `turn` it is, of those that are connected.
 
@@ -222,7 +222,7 @@ class Recording:
         """
 
         def answered(answer: Answer | None, _: bool, now: int) -> None:
-            then(answer.body if isinstance(answer, Reply) else None, now)
+            then(answer if isinstance(answer, Reply) else None, now)
 
         stores = sorted({caller.store for caller in self._greeted()})
         stores = stores and [stores[turn % len(stores)]]
@@ -230,26 +230,38 @@ class Recording:
             then(None, now)
 
     def find(
-        self, name: str, then: Callable[[list[Copy] | None, int], None], now: int, *, asks_all: bool
+        self,
+        name: str,
+        app: str,
+        then: Callable[[list[Copy] | None, bool, int], None],
+        now: int,
+        *,
+        asks_all: bool,
     ) -> None:
-        """As `ask`, but for the last orders of this name that any store has, or all."""
-        answers: list[Copies] = []
+        """As `ask`, but for the last orders of this name that any store has, or all.
+
+        `then` also hears whether a store, or this application's line, was too busy.
+        """
+        said: list[Copies] = []
 
         def answered(answer: Answer | None, is_last: bool, now: int) -> None:
-            answers.extend([answer] if isinstance(answer, Copies) else [])
+            said.extend([answer] if isinstance(answer, Copies) else [])
+            answers = [each for each in said if not each.is_busy]
             own = [c for each in answers for c in each.found if self.has_link(c.link)]
             if is_last or (own and not asks_all):
                 self._questions.withdraw(question.ref)
-                then(own if answers else None, now)
-            elif not asks_all:
+                then(own if answers else None, len(answers) < len(said), now)
+            elif answers and not asks_all:
                 self._questions.shorten(question.ref, now + _TWIN_NS)
                 self._host.audience.wake_at = now
 
         within_ms = round(self._clients.config.retention_s * 1000)
-        question = AskName(self._host.new_run(), name, within_ms)
+        question = AskName(self._host.new_run(), name, within_ms, app)
         stores = sorted({caller.store for caller in self._greeted()})
-        if not self._ask(question, stores, answered, now + _LOOK_UP_NS):
-            then(None, now)
+        if not self._questions.has_room(app):
+            then(None, True, now)
+        elif not self._ask(question, stores, answered, now + _LOOK_UP_NS):
+            then(None, False, now)
 
     def _ask(
         self,
@@ -258,10 +270,10 @@ class Recording:
         then: Callable[[Answer | None, bool, int], None],
         until: int,
     ) -> bool:
-        if can_ask := bool(stores) and self._questions.has_room:
+        if stores:
             self._questions.ask(message, stores, then, until)
             self._host.audience.wake_at = min(self._host.audience.wake_at, until)
-        return can_ask
+        return bool(stores)
 
     def _ask_about_open(
         self, link: str, orders: list[OpenOrder], wants_windows: bool, take: TakeCopies

@@ -9,9 +9,9 @@ import hmac
 import itertools
 import zlib
 from collections.abc import Callable, Container, Mapping, Sequence
-from urllib.parse import urlsplit
 
 from entlink.model.config import RecorderConfig
+from entlink.records.urls import MALFORMED, read_url
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.layout import Layout
@@ -113,16 +113,9 @@ def add(
 
 def without_secrets(url: str) -> str:
     """Raises unless it is PostgreSQL's. The error has no password either."""
-    scheme, found, rest = url.partition("://")
-    shown = scheme + found + rest.rpartition("@")[2].partition("?")[0] if found else "that"
-    try:
-        place = urlsplit(url)
-        is_url = found and scheme in ("postgresql", "postgres") and place.port != 0
-    except ValueError:
-        is_url = False
-    if not is_url:
-        raise NetworkError(f"{shown} is no URL like postgresql://USER:PASSWORD@HOST:PORT/DATABASE")
-    return shown
+    if not (read := read_url(url)):
+        raise NetworkError(MALFORMED)
+    return read.address
 
 
 def save_url(layout: Layout, url: str) -> None:
@@ -131,4 +124,7 @@ def save_url(layout: Layout, url: str) -> None:
 
 
 def load_url(layout: Layout) -> str:
-    return files.read_bytes(layout.database_url, private=True).decode(errors="replace").strip()
+    url = files.read_bytes(layout.database_url, private=True).decode(errors="replace").strip()
+    if "://" not in url:  # It would pass for a file, whose name is no secret.
+        raise NetworkError(f"{layout.database_url}: {MALFORMED}")
+    return url

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import TypeVar
 
@@ -13,6 +13,7 @@ from entlink.records.recorder import Recorder
 from entlink.runtime.recorder.stores import Place, open_store
 
 STUCK_AFTER_S = 10
+_CLOSE_WITHIN_S = 1
 
 T = TypeVar("T")
 
@@ -36,6 +37,7 @@ class Keeper:
         self.inode = 0
         """That of the file which it has last opened, or tried to."""
         self._busy_since_s: float | None = None
+        self._has_ended = False
 
     @property
     def stuck(self) -> StoreError | None:
@@ -50,6 +52,11 @@ class Keeper:
 
     async def close(self) -> None:
         await self._on_thread(self._close)
+
+    def end(self) -> None:
+        """Closing a file empties its log into it, so that the file alone can be copied."""
+        self._has_ended = True
+        wait([self._thread.submit(self._close)], _CLOSE_WITHIN_S)
 
     async def call(self, work: Callable[[Recorder], T]) -> T:
         """Calls are carried out in their order."""
@@ -94,7 +101,16 @@ class Keeper:
             finally:
                 self._busy_since_s = None
 
-        return await asyncio.get_running_loop().run_in_executor(self._thread, timed)
+        loop = asyncio.get_running_loop()
+        done = (
+            loop.create_future() if self._has_ended else loop.run_in_executor(self._thread, timed)
+        )
+        try:
+            return await done
+        except StoreError:
+            if self._has_ended:  # It has only come after the end.
+                await loop.create_future()
+            raise
 
     def _open(self) -> None:
         try:

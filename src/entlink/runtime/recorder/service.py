@@ -12,7 +12,8 @@ from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
 from entlink.model.names import ends_of, links_at
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
+from entlink.records import feed
 from entlink.records.answers import answer
 from entlink.records.coverage import Proof
 from entlink.records.database import StoreError
@@ -27,6 +28,7 @@ from entlink.runtime.recorder.shipping import Shipping, wait_for
 from entlink.runtime.recorder.twins import Following, call_twin
 from entlink.wire.queries import (
     Failure,
+    FollowOrders,
     GetChanges,
     GetState,
     GetUsage,
@@ -45,6 +47,7 @@ CHECK_S = 60, 86_400
 CHECKS_SHARE = 0.005
 """A large file is read less often, so that this takes no more of the time."""
 APPLICATIONS_PATIENCE_S = 1
+_FILLING = "the record store is still filling from its twin"
 _FAILURE = msgpack.encode(Failure(""))[1:14]
 """Its type comes first in each encoded answer, after one byte for the number of its fields."""
 
@@ -72,6 +75,7 @@ class Service:
     def end(self) -> None:
         for reader in (*self._readers, self._checker):
             reader.end()
+        self.keeper.end()
 
     async def run(self) -> None:
         pause_s = REOPEN_S[0]
@@ -96,7 +100,8 @@ class Service:
         keeper, settings = self.keeper, self.settings
         following = Following(tasks, keeper, settings)
         shipping = Shipping(
-            tasks, keeper, settings, self._answer_application, following.hear_refusal
+            *(tasks, keeper, settings, self._answer_application, following.hear_refusal),
+            lambda: following.is_filling and not following.trouble,
         )
         self._shift = shipping, following
         self._has_tried.set()
@@ -190,6 +195,10 @@ class Service:
         await self._has_tried.wait()
         if self._is_damaged:
             return msgpack.encode(Failure(str(self.keeper.failure), is_damage=True))
+        if isinstance(question, FollowOrders):
+            question = await self._catch_up_with(question)
+            if why := await self._why_no_feed():
+                return msgpack.encode(Failure(why))
         if self._shift and isinstance(question, GetState | GetChanges):  # These wait for no query.
             data = await self._answer_at_once(question)
         else:
@@ -197,6 +206,35 @@ class Service:
             data = await reader.ask(self.keeper.place, question, proof)
         self._heed(data)
         return data
+
+    async def _catch_up_with(self, question: FollowOrders) -> FollowOrders:
+        """A feed whose cursor is from another past may have had later rows than the store has."""
+
+        def is_ahead(core: Recorder) -> bool:
+            with core.store.db.transaction(writes=False):
+                return feed.has_lost_past_of(core.store, question.after)
+
+        with suppress(StoreError, feed.BadQuestion):
+            if await self.keeper.call(is_ahead):
+                await self.refresh(Refresh(None, APPLICATIONS_PATIENCE_S))
+                if not self.settings.twin:
+                    after = feed.after_restore(question.after, time.time_ns() // MS)
+                    return replace(question, after=after)
+        return question
+
+    async def _why_no_feed(self) -> str | None:
+        """A store that takes nothing would stall a feed, and one that has gone back undo rows."""
+        if trouble := self.keeper.stuck or self.keeper.failure:
+            return str(trouble)
+        return _FILLING if await self._is_still_filling() else None
+
+    async def _is_still_filling(self) -> bool:
+        """Without its twin, it has to make do with what it has."""
+        if not self._shift:
+            return False
+        if (following := self._shift[1]).is_filling:
+            await following.catch_up(APPLICATIONS_PATIENCE_S)
+        return following.is_filling and not following.trouble
 
     async def _answer_at_once(self, question: Question) -> bytes:
         try:
@@ -212,10 +250,8 @@ class Service:
             return msgpack.encode(Failure(str(error), is_bad_question=True))
         if not (question.of.party and question.of.party.node == node):
             return msgpack.encode(Failure("a node may ask only for its own", is_bad_question=True))
-        if self._shift and (following := self._shift[1]).is_filling:
-            await following.catch_up(APPLICATIONS_PATIENCE_S)
-            if following.is_filling and not following.trouble:
-                return msgpack.encode(Failure("the record store is still filling from its twin"))
+        if await self._is_still_filling():
+            return msgpack.encode(Failure(_FILLING))
         proof = dict.fromkeys(links_at(node, self.settings.network.links), NEVER)
         if self._shift and (isinstance(question, GetUsage) or not question.after):
             refresh = Refresh([*(question.of.links or proof)], APPLICATIONS_PATIENCE_S)

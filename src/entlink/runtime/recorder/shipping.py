@@ -24,6 +24,7 @@ from entlink.runtime.recorder.keeper import Keeper, now_s
 from entlink.runtime.recorder.settings import Settings
 from entlink.runtime.turns import Turns
 from entlink.wire import recording
+from entlink.wire.client_messages import STORE_PATIENCE_S
 from entlink.wire.recording import (
     AskName,
     AskOpen,
@@ -31,6 +32,7 @@ from entlink.wire.recording import (
     FromRecorder,
     Query,
     Reply,
+    Stored,
 )
 
 COMMIT_EVERY_S, COMMIT_WITHIN_S = 2, 6
@@ -45,7 +47,8 @@ REDIAL_S = 0.05, 2
 WARN_AFTER_S = 10
 BACKLOG_WAIT_S = 60
 """A command waits so long for nodes that send as fast as they may."""
-MAX_QUERIES_A_NODE = 16
+MAX_QUERIES_A_NODE, MAX_QUERIES = 16, 128
+"""Applications' questions that are under way. So many take a large store a few seconds."""
 MAX_UNSENT_BYTES = 32 << 20
 FULL_INBOX_BYTES = 4 << 20
 PRESSING_BYTES = recording.MAX_UNCONFIRMED_BYTES // 2
@@ -89,11 +92,14 @@ class Shipping:
         settings: Settings,
         answer: Callable[[str, bytes], Awaitable[bytes]],
         on_refusal: Callable[[], None],
+        is_filling: Callable[[], bool],
     ) -> None:
         self._tasks = tasks
         self._keeper = keeper
         self._answer = answer
         self._on_refusal = on_refusal
+        self._is_filling = is_filling
+        self._queries = 0
         self._contacts: dict[str, _Contact] = {}
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
@@ -102,7 +108,7 @@ class Shipping:
         self._proving = asyncio.Lock()
         self._hurries = 0  # under way. Each ends with a proof, for which it may know more.
         self.configure(settings)
-        tasks.create_task(self._commit())
+        tasks.create_task(self._keep_committing())
         tasks.create_task(self._keep_house())
         tasks.create_task(self._keep_proving())
 
@@ -183,7 +189,7 @@ class Shipping:
                 break
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
         await self._prove(request.incarnations)
-        self._send(await self._call(lambda core: core.commit(now_s())))
+        await self._commit()
         proof = await self._call(partial(Recorder.proof, ref=min(refs.values(), default=NEVER)))
         whys = {node: at.why_absent for node, at in contacts.items()}
         lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
@@ -250,9 +256,11 @@ class Shipping:
                 self._is_urgent.set()
             while self._inbox_bytes > FULL_INBOX_BYTES:
                 await asyncio.sleep(LEAST_COMMIT_GAP_S)
-        elif contact.queries < MAX_QUERIES_A_NODE:  # The node gives up on any others.
-            contact.queries += 1
+        elif contact.queries < MAX_QUERIES_A_NODE and self._queries < MAX_QUERIES:
+            contact.queries, self._queries = contact.queries + 1, self._queries + 1
             self._tasks.create_task(self._reply(node, contact, line, message))
+        else:
+            _write(line, Reply(message.ref, b"", is_busy=True))
 
     async def _call(self, work: Callable[[Recorder], T]) -> T:
         """The core first gets all that has been heard."""
@@ -274,12 +282,26 @@ class Shipping:
         return await self._keeper.call(after_inbox)
 
     async def _reply(self, node: str, contact: _Contact, line: lines.Line, query: Query) -> None:
+        """A question that its node has given up leaves the line."""
         try:
-            _write(line, Reply(query.ref, await self._answer(node, query.body)))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STORE_PATIENCE_S):
+                    _write(line, Reply(query.ref, await self._answer(node, query.body)))
         finally:
-            contact.queries -= 1
+            contact.queries, self._queries = contact.queries - 1, self._queries - 1
 
     async def _commit(self) -> None:
+        is_filling = self._is_filling()
+        replies, has_more = await self._call(
+            lambda core: (core.commit(now_s(), is_filling=is_filling), core.is_urgent)
+        )
+        if any(isinstance(reply, Stored) for _, reply in replies):
+            self._keeper.recover()
+        if has_more:
+            self._is_urgent.set()
+        self._send(replies)
+
+    async def _keep_committing(self) -> None:
         took_s = 0.0
         while True:
             pause_s = min(max(took_s / COMMITS_SHARE, COMMIT_EVERY_S), COMMIT_WITHIN_S)
@@ -288,11 +310,8 @@ class Shipping:
             self._inbox_bytes, began_s = 0, time.process_time()
             for contact in self._contacts.values():
                 contact.waiting_bytes = 0
-            replies = await self._call(lambda core: core.commit(now_s()))
+            await self._commit()
             took_s = time.process_time() - began_s
-            if replies:
-                self._keeper.recover()
-            self._send(replies)
             await asyncio.sleep(LEAST_COMMIT_GAP_S)
 
     async def _prove(self, incarnations: dict[str, int] | None = None) -> None:

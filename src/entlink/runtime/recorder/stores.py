@@ -9,8 +9,9 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from entlink.records.database import StoreError, without_password
+from entlink.records.database import StoreError
 from entlink.records.store import Store
+from entlink.records.urls import without_password
 from entlink.runtime.config import files, recorders
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
