@@ -12,7 +12,6 @@ from entlink.model.time import SECOND
 from entlink.node.recording import questions, shipment
 from entlink.storage import archive
 from entlink.storage.interface import ArchivedOrder
-from entlink.wire import client_messages as wire
 from entlink.wire import notes, recording
 from entlink.wire.queries import GetLevels, ListWindows
 from entlink.wire.recording import HoldTotal, Note, OldUsage, RefusalTotal, Totals
@@ -144,7 +143,7 @@ def test_one_applications_look_ups_leave_places_for_anothers(monkeypatch):
         cluster.run(0.05)
     cluster.recorders[0].resume()
     cluster.run(0.5)
-    states = Counter(each.state for each in flood.of_type(wire.Status))
+    states = Counter(each["state"] for each in flood.of_type("status"))
     assert states == {"unknown": 5, "catching_up": 16}
     names = [each.name for each in asked if isinstance(each, recording.AskName)]
     assert names == [f"a/app/{name}" for name in (*range(4), "mine")]
