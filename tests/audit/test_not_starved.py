@@ -15,6 +15,8 @@ from entlink.lab.audit.report import ChanceTally
 from tests.support.histories import KEY, LINK, PREFIX, SENSING, Run
 from tests.support.open_bugs import fails_if
 
+FOREIGN_LOAD = r.CpuLoad(0, 100 * SECOND, 0.3, is_foreign=True)
+
 
 def test_admission_below_the_confidence(run):
     run.sensing_order(chance=0.949)
@@ -354,6 +356,7 @@ def test_a_measured_order_survives_a_restart_if_its_deadline_allows(run, pairs, 
     [(3, False, {"chances_overstated"}), (5, False, set()), (5, True, {"chances_overstated"})],
 )
 def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, doubtful, found):
+    run.history.append(FOREIGN_LOAD)
     for i in range(9):
         run.failed_order(t := SECOND + i * 200 * MS)
         run.history.append(r.Frozen(t + 50 * MS, "*", "*", t + (50 + stall_ms) * MS, doubtful))
@@ -362,6 +365,7 @@ def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, dou
 
 @pytest.mark.parametrize(("stall_at_ms", "found"), [(50, {"chances_overstated"}), (181, set())])
 def test_only_a_stall_during_a_hand_over_excuses_its_miss(run, stall_at_ms, found):
+    run.history.append(FOREIGN_LOAD)
     for seq in range(1, 10):
         name = run.submit(t := seq * 200 * MS, SENSING)
         run.truth.append(r.Born(t + 180 * MS, PREFIX, seq, 0))

@@ -56,6 +56,17 @@ def test_orders_fail_as_seldom_as_stated_whatever_becomes_of_the_cpus(turn_slow)
         assert_failures_as_stated(offer(cluster, 30, for_s=2))
 
 
+@fails_if("is_full", "a full machine raises its chances to the orders' confidence")
+def test_the_audit_finds_the_chances_of_a_crowded_machine_true(is_full):
+    links = [link(f"n{n}", f"n{n + 1}", decay_ms=260) for n in range(24)]
+    for life in range(4 if is_full else 1):
+        cluster = Cluster(links, seed=life)
+        cluster.confine(2, turn_ns=(600 if is_full else 200) * US)
+        offer(cluster, 40, 3, links)
+        cluster.finish()
+        assert "all links" not in [each.link for each in cluster.audit().violations]
+
+
 @fails_if("takes_over", "the new links' orders get as much of the CPU as its own")
 def test_a_busy_host_goes_on_serving_its_own_links(takes_over):
     """Links that were idle stand for those of a lost host."""

@@ -1,4 +1,7 @@
-"""Check the five promises against a replay's records. Exits 1 if one is broken."""
+"""Check the five promises against a replay's records.
+
+The exit code is 1 if one is broken, and 3 if the records cannot decide on fairness.
+"""
 
 import argparse
 from pathlib import Path
@@ -6,7 +9,7 @@ from pathlib import Path
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.lab.audit.check import audit_folder
-from entlink.lab.audit.report import RecordError
+from entlink.lab.audit.report import RecordError, is_undecided
 from entlink.lab.audit.summary import as_json, as_text
 from entlink.lab.scenario import ScenarioError
 
@@ -35,4 +38,4 @@ def run(args: argparse.Namespace) -> int:
     except (RecordError, ScenarioError) as error:
         raise CommandError(str(error)) from None
     print(as_json(report) if args.json else as_text(report))
-    return 1 if report.violations else 0
+    return 1 if report.violations else 3 * is_undecided(report.owed_orders, report.unverified)

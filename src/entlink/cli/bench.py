@@ -1,7 +1,7 @@
 """Replay a scenario on a fresh network, audit the run, and report its figures.
 
-The exit code is 0 if the audit finds no broken promise, 1 if it does, and 2 if the replay could not
-be made. docs/scenarios.md describes the files.
+The exit code is 0 if the audit finds no broken promise, 1 if it does, 2 if the replay could not be
+made, and 3 if the audit cannot decide on fairness. docs/scenarios.md describes the files.
 """
 
 import argparse
@@ -16,6 +16,8 @@ from msgspec.structs import replace
 from entlink.cli import numbers
 from entlink.cli.delays import add_delays, timing_of
 from entlink.cli.errors import CommandError
+from entlink.lab.audit.report import is_undecided
+from entlink.lab.audit.summary import UNDECIDED
 from entlink.lab.bench.ending import DEFAULT_DRAIN_S
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.host_faults import DEFAULT_HOSTS, MAX_HOSTS, hosting_for
@@ -143,7 +145,12 @@ def say(text: str) -> None:
 def print_summary(figures: Figures, outputs: Outputs) -> int:
     """Returns the exit code."""
     print(f"\n{summary(figures)}\nReport: {outputs.page}")
-    return 1 if figures.violations else 0
+    if figures.violations:
+        return 1
+    if is_undecided(figures.owed_orders, figures.unverified):
+        say(UNDECIDED)
+        return 3
+    return 0
 
 
 def _replay_virtually(

@@ -19,7 +19,7 @@ from entlink.lab.audit.evidence.stories import EndStory, Story
 from entlink.lab.audit.evidence.truth import Truth
 from entlink.lab.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
 from entlink.lab.audit.promises.agreement import check_agreement
-from entlink.lab.audit.promises.chances import check_chances
+from entlink.lab.audit.promises.chances import check_chances, check_pooled_chances
 from entlink.lab.audit.promises.drains import check_drains
 from entlink.lab.audit.promises.fairness import check_fairness
 from entlink.lab.audit.promises.noise import check_noise
@@ -61,6 +61,22 @@ def audit(
     `faults` and `last_order_ns` are the scenario's, with times from the run's start. Only the
     count of heralds depends on the latter. Raises `RecordError` if the records are unusable.
     """
+    return _concluded(_audit_links(history, truth, links, faults, last_order_ns))
+
+
+def _concluded(report: AuditReport) -> AuditReport:
+    """Add the one check that spans links."""
+    report.violations += check_pooled_chances(report.chances)
+    return report
+
+
+def _audit_links(
+    history: Iterable[HistoryRecord],
+    truth: Iterable[TruthRecord],
+    links: Mapping[str, LinkPhysics],
+    faults: Sequence[Fault],
+    last_order_ns: int | None,
+) -> AuditReport:
     clocks, findings = Clocks(), ViolationLog()
     nature = Truth(links, clocks, findings)
     nature.read(truth)
@@ -169,7 +185,7 @@ def audit_folder(
     else:
         with ProcessPoolExecutor(jobs, get_context("spawn"), initializer=gc.disable) as pool:
             report = merge(list(pool.map(task, split(folder / HISTORY, links, jobs))))
-    compare_with_order_book(report, scenario)
+    compare_with_order_book(_concluded(report), scenario)
     return report
 
 
@@ -183,4 +199,4 @@ def _audit_files(
     history, truth = read_history(folder / HISTORY), read_truth(folder / TRUTH)
     if shard is not None:
         history, truth = shard.history(history), shard.truth(truth)
-    return audit(history, truth, links, faults, last_order_ns)
+    return _audit_links(history, truth, links, faults, last_order_ns)

@@ -2,6 +2,7 @@
 
 from array import array
 from collections import Counter
+from collections.abc import Mapping
 from enum import StrEnum
 from typing import Literal
 
@@ -109,6 +110,14 @@ class Doubt(StrEnum):
     SUBMISSION = "orders_not_submitted"
 
 
+MOST_UNJUDGED = 100
+"""A run that leaves more orders to `Doubt.BUSY_NODE`, and judges none, says nothing on fairness."""
+
+
+def is_undecided(owed_orders: int, unverified: Mapping[str, int]) -> bool:
+    return not owed_orders and unverified.get(Doubt.BUSY_NODE, 0) > MOST_UNJUDGED
+
+
 class Violation(Struct, frozen=True):
     promise: int
     kind: Kind
@@ -148,12 +157,15 @@ class Chances(Struct):
     """Those that nothing excuses."""
     off_calibration: ChanceTally = field(default_factory=ChanceTally)
     """Those excused only by hardware that had left its calibration too recently to be noticed."""
+    pooled: ChanceTally = field(default_factory=ChanceTally)
+    """The tested ones, where each link's worst drought counts as the failures that it foretold."""
 
     def __add__(self, other: "Chances") -> "Chances":
         return Chances(
             self.all + other.all,
             self.tested + other.tested,
             self.off_calibration + other.off_calibration,
+            self.pooled + other.pooled,
         )
 
 

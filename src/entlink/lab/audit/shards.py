@@ -1,4 +1,4 @@
-"""Splits a long record by link, for several processes to audit: no check spans two links."""
+"""Splits a long record by link, for several processes to audit."""
 
 from array import array
 from collections import Counter

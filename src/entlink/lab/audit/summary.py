@@ -4,7 +4,7 @@ from collections import Counter
 
 import msgspec
 
-from entlink.lab.audit.report import AuditReport, Chances
+from entlink.lab.audit.report import AuditReport, Chances, is_undecided
 
 PROMISES = (
     "same pair at both ends",
@@ -14,6 +14,7 @@ PROMISES = (
     "admitted work is not starved",
 )
 EXAMPLES_PER_KIND = 3
+UNDECIDED = "undecided: the run filled its own CPUs, and no order could be judged for fairness"
 
 
 def as_text(report: AuditReport) -> str:
@@ -36,6 +37,8 @@ def as_text(report: AuditReport) -> str:
         lines.append(f"off calibration: {off}")
     for doubt, count in sorted(report.unverified.items()):
         lines.append(f"unverified: {count:,} {doubt.replace('_', ' ')}")
+    if is_undecided(report.owed_orders, report.unverified):
+        lines.append(UNDECIDED)
     if report.late_while_frozen:
         lines.append(f"{report.late_while_frozen:,} outcomes came late to a frozen application")
     return "\n".join(lines)

@@ -56,6 +56,7 @@ class Disruptions:
         self._unnoticed: dict[tuple[str, bool], Spells] = {}
         self._noticed: dict[tuple[str, int, str, float], int] = {}
         self._idle_spells: dict[Application | int, Spells] = {}
+        self._foreign_freezes: dict[tuple[int, str], Spells] = {}
         self._freeze_spells: dict[tuple[Application | int, bool], Spells] = {}
 
     def killed(self, who: Application, since: int, until: int | None = None) -> bool:
@@ -260,7 +261,7 @@ class Disruptions:
                     spells.append((at, min((t for t in returns if t >= at), default=FOREVER)))
                 elif after_ns > -UNNOTICED_KILL_NS and reports and reports[0].is_resumption:
                     spells.append((at, returns[0]))  # The order went to the dead client.
-        idle = (spell for spells in self.idleness(story) for spell in spells.within(since, until))
+        idle = (spell for e in self.imposed_idleness(story) for spell in e.within(since, until))
         return Spells([*((a, b + RECOVERY_NS) for a, b in spells), *idle])
 
     def overstays(self, story: Story) -> Spells:
@@ -301,7 +302,8 @@ class Disruptions:
             for who in applications(story)
         ):
             return False
-        idle_ns = max((each.length_within(start, end) for each in self.idleness(story)), default=0)
+        idleness = self.imposed_idleness(story)
+        idle_ns = max((each.length_within(start, end) for each in idleness), default=0)
         return idle_ns <= BRIEF_SHARE * (end - start)
 
     def unsettled(self, story: Story, since: int) -> bool:
@@ -548,8 +550,26 @@ class Disruptions:
 
     def idleness(self, story: Story) -> Iterator[Spells]:
         """When each of the order's applications, or its process, stood still."""
+        return self._idleness_of((*applications(story), *(end.part for end in story.ends)))
+
+    def imposed_idleness(self, story: Story) -> Iterator[Spells]:
+        """The same, but only by an injected fault or foreign load.
+
+        A service whose own load holds its applications up must allow for that when it admits.
+        """
+        yield from self._idleness_of(applications(story))
+        for end in story.ends:
+            for frozen in self._idleness_of((end.part,)):
+                if (key := (end.part, end.node)) not in self._foreign_freezes:
+                    foreign = self.machines.foreign_load(end.node)
+                    parts = (part for spell in foreign for part in frozen.within(*spell))
+                    self._foreign_freezes[key] = Spells(parts)
+                yield self._foreign_freezes[key]
+
+    def _idleness_of(self, those: Iterable[Application | int]) -> Iterator[Spells]:
+        """A number stands for a whole process, whose freezes were measured and not injected."""
         history = self._history
-        for who in (*applications(story), *(end.part for end in story.ends)):
+        for who in those:
             if who not in history.freezes and who not in history.not_reading:
                 continue
             if who not in self._idle_spells:

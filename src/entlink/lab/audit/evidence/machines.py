@@ -26,13 +26,21 @@ class Machines:
             for node in timed.nodes or (_ALL,):
                 self._timings[node].append(timed)
         spells: defaultdict[tuple[str, float], list[Interval]] = defaultdict(list)
+        foreign: defaultdict[str, list[Interval]] = defaultdict(list)
         for origin, load in history.loads:
             spell = clocks.earliest(origin + load.t), clocks.latest(origin + load.until)
+            for node in (load.nodes or (_ALL,)) * load.is_foreign:
+                foreign[node].append(spell)
             for level in (level for level in (0, BUSY, FULL) if load.share >= level):
                 for node in load.nodes or (_ALL,):
                     if level < FULL or load.is_foreign:
                         spells[node, level].append(spell)
         self._at_least = {key: Spells(each) for key, each in spells.items()}
+        self._foreign = foreign
+
+    def foreign_load(self, node: str) -> Spells:
+        """When other work than the run's own made most of the load on the node's machine."""
+        return Spells((*self._foreign[node], *self._foreign[_ALL]))
 
     def save_s(self, link: str, answer_s: float | None) -> float:
         """The usual time of a sync at the slower end, or 0 if none was timed.

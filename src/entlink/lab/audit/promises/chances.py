@@ -13,9 +13,11 @@ from entlink.lab.audit.evidence.spells import Spells
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth
 from entlink.lab.audit.promises.drains import may_wait
-from entlink.lab.audit.report import Kind, ViolationLog
+from entlink.lab.audit.report import Chances, ChanceTally, Kind, Violation, ViolationLog
 
 SIGNIFICANCE = 1e-6
+POOLED_ALLOWANCE = 1.25
+"""All links together may fail this many times what they state, as one stall fails many orders."""
 DROUGHT = 0.05
 """Luck with photons that is commoner than this explains only a wait behind one slow order."""
 COMMON_RISK, SLOW_SHARE = 0.1, 0.25
@@ -55,11 +57,26 @@ def check_chances(
             trials.append(trial)
             if not any(spells.touch(start, end) for spells in disruptions.idleness(story)):
                 unstalled.append(trial)
+    stated = sum(trial.risk for trial in trials)
+    tallies.pooled += ChanceTally(len(trials), _independent_failures(trials, link, clocks), stated)
     # A stall can excuse a missed hand-over, so stalled orders would dilute the others' misses.
     for tested in trials, unstalled:
         if detail := _overstatement(tested, link, clocks):
             findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link.name)
             return
+
+
+def check_pooled_chances(chances: Chances) -> list[Violation]:
+    """A link has too few orders to show a bias that all share, as on a full machine."""
+    pooled, kind = chances.pooled, Kind.CHANCES_OVERSTATED
+    allowed = POOLED_ALLOWANCE * pooled.stated
+    if pooled.failed <= allowed:
+        return []
+    # Above the mean, orders of equal risks have a heavier tail than any others of the same sum.
+    if (p := binomial_tail(pooled.orders, allowed / pooled.orders, pooled.failed)) >= SIGNIFICANCE:
+        return []
+    detail = f"{chances.tested}, which is over {POOLED_ALLOWANCE} times as many (p = {p:.1e})"
+    return [Violation(kind.promise, kind, detail, link="all links")]
 
 
 def _overstatement(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) -> str:
@@ -69,15 +86,19 @@ def _overstatement(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) ->
     # The median is within one of the mean, so a smaller count is likelier than not.
     if not failures or failures < expected or (p := tail(risks, failures)) >= SIGNIFICANCE:
         return ""
-    if shared := _worst_drought(trials, link, clocks):
-        # They are one event, and no independent ones, so they count as the failures foretold.
-        counted = failures - len(shared) + math.ceil(sum(trial.risk for trial in shared))
-        if (p := tail(risks, counted)) >= SIGNIFICANCE:
-            return ""
+    if (p := tail(risks, _independent_failures(trials, link, clocks))) >= SIGNIFICANCE:
+        return ""
     return (
         f"{failures} of {len(risks)} undisturbed orders failed; "
         f"their chances predict {expected:.3g} (p = {p:.1e})"
     )
+
+
+def _independent_failures(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) -> int:
+    """Those of the worst drought are one event, so they count as the failures foretold."""
+    failures = sum(trial.failed for trial in trials)
+    shared = _worst_drought(trials, link, clocks) if failures > 1 else []
+    return failures - len(shared) + math.ceil(sum(trial.risk for trial in shared))
 
 
 def _worst_drought(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) -> list[_Trial]:
@@ -149,7 +170,7 @@ def binomial_tail(trials: int, p: float, at_least: int) -> float:
 
 
 def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruptions) -> bool:
-    """Whether the link's parts, or the order's applications, did not run while it was open."""
+    """Whether a fault or foreign load held up the link's parts or the order's applications."""
     assert story.terms is not None
     if disruptions.outages(story.link).touch(start, end):
         return True
@@ -160,7 +181,7 @@ def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruption
         disruptions.killed(who, story.submitted, story.open_until) for who in applications(story)
     ):
         return True
-    idleness, clocks = list(disruptions.idleness(story)), disruptions.clocks
+    idleness, clocks = list(disruptions.imposed_idleness(story)), disruptions.clocks
     idle_ns = max((spells.length_within(start, end) for spells in idleness), default=0)
     if idle_ns > BRIEF_SHARE * story.terms.deadline_ms * MS:
         return True
