@@ -8,6 +8,7 @@ import pytest
 
 from entlink import Client, EntlinkError
 from entlink.lab.bench.etcd import LocalEtcd
+from entlink.runtime import linux
 from entlink.runtime.config import versions
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import Etcd, Put
@@ -34,6 +35,12 @@ def need_etcd():
 def start_etcd(folder, *options):
     need_etcd()
     return LocalEtcd(folder, options)
+
+
+def warden_of(supervisor):
+    _, *children = linux.family_of(supervisor._launcher.pid)
+    (warden,) = set(children).difference(*map(linux.family_of, supervisor.pids().values()))
+    return warden
 
 
 class Site:

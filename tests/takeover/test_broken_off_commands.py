@@ -28,6 +28,13 @@ def test_no_later_command_makes_a_move_that_was_killed(site):
 
 def test_the_repeat_of_a_killed_removal_brings_it_to_etcd(site, capsys):
     kill_at_etcd(site, "app", "remove", "alice")
-    said = site.said(capsys, "app", "remove", "alice", status=2)
+    said = site.said(capsys, "app", "remove", "alice", status=0)
     assert "alice" not in site.latest.nodes["c"].applications
+    assert f"4 of 4 hosts have version {site.latest.revision.number}" in said
+
+
+def test_the_repeat_of_a_killed_edit_is_refused_and_brings_it_to_etcd(site, capsys):
+    kill_at_etcd(site, "link", "remove", "b:c")
+    said = site.said(capsys, "link", "remove", "b:c", status=2)
+    assert "b:c" not in site.latest.links
     assert "An earlier edit" in said

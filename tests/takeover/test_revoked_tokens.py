@@ -1,6 +1,7 @@
 """A revocation reaches each node that can be reached, whatever etcd does."""
 
 import os
+import shutil
 import signal
 from hashlib import sha256
 
@@ -11,23 +12,19 @@ from entlink import Client, Credential, Denied, EntlinkError
 from entlink.cli import reload, revocation
 from entlink.client.calls.waiting import ask
 from entlink.runtime import linux
-from entlink.runtime.config import revocations
+from entlink.runtime.config import changes, keyring, revocations
+from entlink.runtime.config.addresses import LOOPBACK
+from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.wire.client_messages import Ok, Revoke
-from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.open_bugs import fails_if
-from tests.support.sites import SPARE, A, B, C
+from tests.support.sites import AN_HOUR, SPARE, A, B, C, warden_of
 
 
 @pytest.fixture(autouse=True)
 def patience(monkeypatch):
     monkeypatch.setattr(revocation, "ANSWER_WITHIN_S", PATIENCE_S)
-
-
-def warden_of(supervisor):
-    _, *children = linux.family_of(supervisor._launcher.pid)
-    (warden,) = set(children).difference(*map(linux.family_of, supervisor.pids().values()))
-    return warden
 
 
 def cut_off_from_etcd(site, host):
@@ -149,9 +146,148 @@ def test_only_an_operator_revokes_and_a_failing_disk_is_named(cluster):
     assert is_denied(bob)
 
 
-def test_a_node_keeps_only_the_revocations_that_its_secrets_need(cluster):
+def test_a_node_forgets_only_the_oldest_revocations_and_none_that_its_secrets_need(
+    cluster, monkeypatch
+):
     layout = cluster.layout
-    for app in ("bob", "alice", "alice", "alice"):
-        assert command(layout, "app", "renew", app) == 0
-        revoke(cluster, "operator", Credential.load(cluster.credential("b", app)))
-    assert len(revocations.load(layout, "b")) == 2
+    for module in (keyring, revocations):
+        monkeypatch.setattr(module, "MAX_REVOKED", 3)
+    revoke(cluster, "operator", bob := Credential.load(cluster.credential("b", "bob")))
+    for _ in range(5):
+        assert command(layout, "app", "renew", "alice") == 0
+        held = keyring.load_keyring(layout, "b")
+        latest = [digest for _, digest in held.revoked]
+        revocations.adopt(layout, "b", latest, [digest for _, digest in held.tokens])
+    assert len(latest) == 3
+    assert revocations.load(layout, "b") == {*latest, sha256(bob.token.encode()).digest()}
+
+
+def test_without_etcd_earlier_secrets_bring_no_token_back(cluster, capsys):
+    layout, leaked = cluster.layout, Credential.load(cluster.credential("b", "bob"))
+    earlier = layout.secrets("b").read_bytes()
+    assert command(layout, "app", "renew", "bob") == command(layout, "reload") == 0
+    layout.secrets("b").write_bytes(earlier)
+    assert command(layout, "reload") == 0
+    assert "a revoked token of bob" in capsys.readouterr().err
+    assert command(layout, "restart", "b") == 0
+    assert is_denied(leaked)
+
+
+@pytest.mark.parametrize("words", [("remove", "alice"), ("renew", "alice")])
+def test_a_repeat_tells_the_node_what_the_first_run_could_not(site, monkeypatch, capsys, words):
+    site.board._etcd.change([site.board._notice("cooling/0", site.latest.parts_on(B))], {})
+    leaked, _ = credential_of(site), cut_off_from_etcd(site, B)
+    site.lapse(B)
+    with monkeypatch.context() as patch:
+        patch.setattr(revocation, "tell", lambda *_: signal.raise_signal(signal.SIGINT))
+        assert command(site.first, "app", *words) == 128 + signal.SIGINT
+    assert not is_denied(leaked)
+    assert command(site.first, "app", *words) == 0
+    assert is_denied(leaked)
+
+
+def test_a_refused_removal_revokes_nothing(site, capsys):
+    assert "told" not in site.said(capsys, "app", "remove", "operator", status=2)
+    assert not is_denied(credential_of(site, "operator"))
+
+
+def test_a_node_that_cannot_reload_is_told(site):
+    leaked = credential_of(site)
+    site.layout(B).secrets("b").chmod(0o644)
+    assert command(site.first, "app", "remove", "alice") == 0
+    assert is_denied(leaked)
+
+
+def test_the_operators_own_token_is_renewed(site):
+    former = credential_of(site, "operator")
+    assert command(site.first, "app", "renew", "operator") == 0
+    assert is_denied(former)
+
+
+@pytest.mark.parametrize("way", ["command", "report"])
+def test_a_standby_learns_what_was_revoked_without_etcd(site, monkeypatch, capsys, way):
+    await_link(site.first, "b", "a")
+    leaked, standbys = credential_of(site), site.latest.nodes["b"].standbys
+    site.etcd.kill()
+    if way == "report":
+        monkeypatch.setattr(revocation, "ANSWER_WITHIN_S", 3)
+        wardens = [cut_off_from_etcd(site, host) for host in standbys]
+    said = site.said(capsys, "app", "remove", "alice", "b", status=2)
+    if way == "report":
+        assert all(host in said.partition("may still work")[2] for host in standbys)
+        for warden in wardens:
+            os.kill(warden, signal.SIGKILL)
+        site.etcd.start()
+        eventually(lambda: site.board.notices().reports[B].revoked)
+        site.lose(B)
+    else:
+        site.kill(B)
+        site.etcd.start()
+        site.await_take_over(B)
+    eventually(lambda: site.report("b"))
+    assert is_denied(leaked)
+
+
+def test_a_lost_host_counts_until_it_is_taken_out(site, monkeypatch, capsys):
+    await_link(site.first, "b", "a")
+    site.lose(B)
+    with monkeypatch.context() as patch:
+        patch.setattr(revocation, "ANSWER_WITHIN_S", 0.5)
+        said = site.said(capsys, "app", "remove", "alice", status=2)
+    assert B in said.partition("may still work")[2]
+    assert command(site.first, "app", "remove", "bob", "a") == 0  # It has never run that node.
+    assert command(site.first, "takeover", "setup", "--standby", SPARE) == 0
+    assert command(site.first, "app", "remove", "alice") == 0
+
+
+def test_nothing_is_retired_while_a_host_without_etcd_lacks_its_export(site, capsys):
+    for phase in ("prepare", "switch"):
+        assert command(site.first, "rotate", phase) == 0
+        site.export(A, C, SPARE)
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    site.running[B].set_faults([Fault(0, UNREACHABLE, LOOPBACK, AN_HOUR)], linux.now_ns())
+    site.lapse(B)  # Its warden takes a new lease only until it has read that.
+    eventually(lambda: B not in site.board.notices().leased or site.lapse(B))
+    assert B in site.said(capsys, "rotate", "retire", status=2).partition("First export to")[2]
+
+
+@pytest.fixture
+def come_back(site):
+    """Puts the first folder back as it is now."""
+    folder = site.first.directory
+    backup = shutil.copytree(folder, folder.with_name("backup"))
+    return lambda: (shutil.rmtree(folder), backup.rename(folder))
+
+
+def test_a_first_folder_from_a_backup_undoes_no_renewal(site, come_back, capsys):
+    leaked = credential_of(site)
+    assert command(site.first, "app", "renew", "alice", "b") == 0
+    site.export(*site.running)
+    renewed = credential_of(site)
+    come_back()
+    assert f"b on {B}" in site.said(capsys, "app", "add", "key", status=2)
+    assert command(site.first, "export", B, site.layout(B).directory) == 2
+    assert command(site.first, "app", "add", "key", "a") == 0
+    shutil.copy(site.layout(B).secrets("b"), site.first.secrets("b"))
+    assert command(site.first, "app", "add", "key") == 2  # Its credential is still the leaked one.
+    shutil.copy(site.layout(B).credential("b", "alice"), site.first.credential("b", "alice"))
+    assert command(site.first, "app", "add", "key") == 0
+    site.export(*site.running)
+    eventually(lambda: not is_denied(credential_of(site, "key")))
+    assert is_denied(leaked) and not is_denied(renewed)
+
+
+def test_a_first_folder_from_a_backup_replaces_what_no_host_has(site, come_back):
+    leaked, bob = credential_of(site), credential_of(site, "bob")
+    ids = keyring.load_keyring(site.first, "b").application_ids
+    assert command(site.first, "app", "renew", "alice") == 0
+    changes.add_links(site.first, {("c", "d"): FAST})
+    come_back()
+    assert command(site.first, "remove", "d") == 2
+    assert command(site.first, "takeover", "restore", "--yes") == 0
+    site.export(*site.running)
+    eventually(lambda: not is_denied(credential_of(site)))
+    assert is_denied(leaked) and not is_denied(bob)
+    assert keyring.load_keyring(site.first, "b").application_ids == ids
+    eventually(lambda: site.report("d"))
+    assert command(site.first, "remove", "d") == 0

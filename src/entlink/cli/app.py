@@ -11,7 +11,6 @@ one, and has none of the former's orders. One that is renewed keeps them.
 """
 
 import argparse
-from functools import partial
 
 from entlink.cli import numbers, revocation
 from entlink.cli.errors import CommandError
@@ -57,10 +56,10 @@ def run(args: argparse.Namespace) -> int:
         if not (given := {name: at for name, at in given.items() if at or args.clear}):
             raise CommandError("give --max-share, --max-duration or --clear")
         announce(layout, changes.limit_application(layout, args.name, given))
+    elif args.action == "renew":
+        revocation.renew(layout, args.name, args.nodes)
     else:
-        edit = changes.renew_application if args.action == "renew" else changes.remove_application
-        digests = revocation.tokens_of(layout, args.name, args.nodes)
-        revocation.revoke(layout, partial(edit, layout, args.name, args.nodes), digests)
+        revocation.remove(layout, args.name, args.nodes)
     return 0
 
 

@@ -9,9 +9,7 @@ from pathlib import Path
 
 from entlink.cli.options import add_directory, layout_of
 from entlink.runtime.config import files
-from entlink.runtime.config.export import export_hosts
-from entlink.runtime.config.incarnations import former_hosts
-from entlink.runtime.config.network_file import peek_network
+from entlink.runtime.config.export import export_all, export_hosts
 from entlink.runtime.parts import locks
 
 
@@ -25,14 +23,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     """Prints the host's parts, or the hosts' folders, one a line."""
-    layout, directories = layout_of(args), {args.host: args.out}
+    layout, directories = layout_of(args), list[Path]()
     if args.all:
-        network = peek_network(layout)
-        hosts = *network.parts_by_holder(), *former_hosts(layout, network)
-        directories = {host: args.out / host for host in hosts}
-    parts = export_hosts(layout, directories).parts_on(args.host)
+        network, directories = export_all(layout, args.out)
+    else:
+        network = export_hosts(layout, {args.host: args.out})
+    parts = network.parts_on(args.host)
     if not locks.running(layout):  # They will run from the export, where their holds will be too.
         files.remove(map(layout.last_host, parts))
-    for line in directories.values() if args.all else parts:
+    for line in directories if args.all else parts:
         print(line)
     return 0

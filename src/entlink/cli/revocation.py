@@ -1,95 +1,168 @@
-"""Brings a revocation to the nodes themselves, wherever etcd does not bring it to their hosts."""
+"""Sees a revocation through to every copy of a node that can still run.
 
-import asyncio
+A host confirms it through etcd, once its nodes run with the version. Wherever that fails, the
+command tells the node itself, and the host's warden in case the node is not running.
+"""
+
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import aclosing, suppress
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
 
 from entlink.cli.errors import CommandError
 from entlink.cli.reload import MAX_NAMED, POLL_S, announce
-from entlink.monitor.hosts import views
-from entlink.monitor.probe import NoAnswer, NodeProbe, ask_each
-from entlink.runtime.config import publishing
-from entlink.runtime.config.board import Board
+from entlink.cli.telling import Copy, tell
+from entlink.runtime.config import changes, publishing, versions
+from entlink.runtime.config.board import Board, Notices
+from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError, first_of
 
-HEARD_WITHIN_S = 1.0
-"""A host that follows etcd takes a version on sooner."""
+HEARD_WITHIN_S = 2.0
+"""A host that follows etcd confirms a version sooner."""
 ANSWER_WITHIN_S = 5.0
-_AT_ONCE = 128
 
-Digests = Mapping[str, Sequence[bytes]]
-"""Of tokens, by node."""
+Edit = Callable[[], list[str]]
 
 
-def tokens_of(layout: Layout, app: str, nodes: Iterable[str]) -> Digests:
-    """None if a name is wrong, which the edit will say."""
-    with suppress(NetworkError):
-        keyrings = readable_keyrings(layout, peek_network(layout).nodes_with(app, nodes))
-        return {node: each.token_digests.get(app, ()) for node, each in keyrings.items()}
-    return {}
+class Scope(NamedTuple):
+    """The revoked tokens for which a command answers, whichever run has revoked them."""
+
+    app: str | None = None
+    nodes: Collection[str] = ()
+    """Without any, it is all."""
 
 
-def revoke(
-    layout: Layout, edit: Callable[[], list[str]], digests: Digests, *, only_tokens: bool = True
-) -> None:
-    """Make an edit that revokes these tokens, and fail unless they are dead on every host.
+def renew(layout: Layout, app: str, nodes: Sequence[str]) -> None:
+    _revoke(layout, Scope(app, nodes), lambda: changes.renew_application(layout, app, nodes))
 
-    If it revokes `only_tokens`, the nodes hear of them even if etcd refuses it.
-    """
-    if not (digests and publishing.is_draft(layout, network := peek_network(layout))):
+
+def remove(layout: Layout, app: str, nodes: Sequence[str]) -> None:
+    """With etcd, a repeat finishes what an earlier run has left unconfirmed."""
+
+    def edit() -> list[str]:
+        is_draft = publishing.is_draft(layout, peek_network(layout))
+        return changes.remove_application(layout, app, nodes, may_repeat=is_draft)
+
+    _revoke(layout, Scope(app, nodes), edit)
+
+
+def _revoke(layout: Layout, scope: Scope, edit: Edit) -> None:
+    """The tokens die even if etcd does not take the edit, as they may have leaked."""
+    if not publishing.is_draft(layout, peek_network(layout)):
         announce(layout, edit())
         return
+    doomed = _present_tokens(layout, scope)
     try:
-        changed = edit()
-        behind = _hosts_behind(layout, network := peek_network(layout), HEARD_WITHIN_S)
-    except NetworkError as error:
-        if not only_tokens:
+        confirm(layout, edit(), scope)
+    except EtcdDown as error:
+        if not doomed:
             raise
-        silent = _tell(layout, network, digests, network.hosts)
-        raise CommandError(
-            f"{error}. "
-            + (_warning(silent) if silent else "But each node has been told, and refuses the token")
-            + ". Run this again once that is mended"
-        ) from None
-    silent = _tell(layout, network, digests, behind)
-    if told := behind - silent:
+        changes.note_revoked(layout, doomed)
+        network = peek_network(layout)
+        copies = {Copy(host, node) for node in doomed for host in network.nodes[node].hosts}
+        silent = tell(layout, network, _digests(layout, scope, copies), copies, ANSWER_WITHIN_S)
+        result = (
+            _warning(silent) if silent else "But each node has been told, and refuses the token"
+        )
+        raise CommandError(f"{error}. {result}. Run this again once that is mended") from None
+
+
+def confirm(layout: Layout, changed: list[str], scope: Scope, *, only_tokens: bool = True) -> None:
+    """Announce an edit that etcd has, and fail unless the revoked tokens are dead on every host."""
+    copies, notices = _await_reports(layout, network := peek_network(layout), HEARD_WITHIN_S)
+    digests = _digests(layout, scope, copies)
+    copies = {copy for copy in copies if copy.node in digests}
+    unseen = {copy.host for copy in copies if not notices.has_seen(copy.host)}
+    silent = tell(layout, network, digests, copies, ANSWER_WITHIN_S, unseen)
+    if told := {copy.host for copy in copies} - {copy.host for copy in silent} - unseen:
         print(f"The nodes on {_some(told)} have been told directly, and refuse the token.")
-    announce(layout, changed, excused=told if only_tokens else ())
-    if silent := silent & _hosts_behind(layout, network, 0):
-        raise CommandError(f"{_warning(silent)}, until it reaches etcd or gets an export")
+    troubles = []
+    try:
+        announce(layout, changed, excused=network.hosts if only_tokens else ())
+    except CommandError as error:
+        troubles.append(str(error))
+    if silent := silent and silent & _await_reports(layout, network, 0)[0]:
+        troubles.append(
+            f"{_warning(silent)}. Run this again once that runs and reaches etcd, or once you have "
+            "taken a host that is gone for good out of the network"
+        )
+    if troubles:
+        raise CommandError(". ".join(troubles))
 
 
-def _hosts_behind(layout: Layout, network: Network, patience_s: float) -> set[str]:
-    """Those that may run without this version. One that was stopped asks before it starts."""
-    board, deadline_s = Board(layout, network), time.monotonic() + patience_s
+def _present_tokens(layout: Layout, scope: Scope) -> dict[str, list[tuple[str, bytes]]]:
+    """By node. An earlier run may have removed the application. A wrong name gives none."""
+    assert scope.app is not None
+    app, network = scope.app, peek_network(layout)
+    nodes = scope.nodes or network.nodes
+    with suppress(NetworkError):
+        nodes = network.nodes_with(app, scope.nodes)
+    found = {
+        node: [(app, digest) for digest in keyring.token_digests.get(app, ())]
+        for node, keyring in readable_keyrings(layout, network.nodes.keys() & nodes).items()
+        if keyring.has_had(app)
+    }
+    return found if found.keys() >= {*scope.nodes} else {}
+
+
+def _digests(layout: Layout, scope: Scope, copies: Iterable[Copy]) -> dict[str, list[bytes]]:
+    """By node, those of its revoked tokens that are in the scope."""
+    nodes = {copy.node for copy in copies if not scope.nodes or copy.node in scope.nodes}
+    found = {
+        node: [digest for app, digest in keyring.revoked or () if scope.app in (app, None)]
+        for node, keyring in readable_keyrings(layout, nodes).items()
+    }
+    return {node: digests for node, digests in found.items() if digests}
+
+
+def _await_reports(layout: Layout, network: Network, within_s: float) -> tuple[set[Copy], Notices]:
+    """Returns the copies of which etcd does not show that they follow this version."""
+    board, deadline_s = Board(layout, network), time.monotonic() + within_s
     while True:
-        hosts = (host for host in views(network, board.notices()) if host.state in ("up", "lost"))
-        behind = {h.name: h.state for h in hosts if (h.version or 0) < network.revision.number}
-        if "up" not in behind.values() or time.monotonic() >= deadline_s:
-            return set(behind)
+        reports = (notices := board.notices()).reports
+        numbers = {at: reports[at].revision.number if at in reports else 0 for at in network.hosts}
+        behind = {host: at for host, at in numbers.items() if at < network.revision.number}
+        lagging = {
+            Copy(host, node)
+            for host in (reports.keys() & numbers) - behind.keys()
+            for node in network.nodes.keys() & reports[host].lagging
+        }
+        is_awaited = notices.leased & {*behind, *(copy.host for copy in lagging)}
+        if not is_awaited or time.monotonic() >= deadline_s:
+            return lagging | _copies_on(layout, network, behind), notices
         time.sleep(5 * POLL_S)
 
 
-def _tell(layout: Layout, network: Network, digests: Digests, hosts: Iterable[str]) -> set[str]:
-    """Returns those of the `hosts` on which a node has not confirmed it."""
-    hosts, places = set(hosts), asyncio.Semaphore(_AT_ONCE)
+def _copies_on(layout: Layout, network: Network, numbers: Mapping[str, int]) -> set[Copy]:
+    """The nodes that these hosts may run by the versions that they have reported, or later ones.
 
-    async def tell(probe: NodeProbe) -> NoAnswer | None:
-        async with places, aclosing(probe):
-            return await probe.revoke(digests[probe.node])
+    A host that only stands by for a node gets that with a version, and so with the revocation.
+    """
+    copies = {Copy(at.host, node) for node, at in network.nodes.items() if at.host in numbers}
+    by_number = defaultdict(set)
+    for host, number in numbers.items():
+        by_number[number].add(host)
+    for number, hosts in by_number.items():
+        earlier = versions.kept_before(layout, number)
+        for node, entry in network.nodes.items():
+            was = earlier.nodes.get(node) if earlier else None
+            moves = network.incarnation(node).number
+            moves -= earlier.incarnation(node).number if earlier and was else 0
+            places = [was.host] if was else []
+            if moves > len(places):  # It may have been on any of its hosts meanwhile.
+                places = [*entry.hosts, *(was.hosts if was else () if earlier else hosts)]
+            copies |= {Copy(host, node) for host in hosts.intersection(places)}
+    return copies
 
-    nodes = [name for name, at in network.nodes.items() if digests.get(name) and at.host in hosts]
-    silences = asyncio.run(ask_each(layout, nodes, tell, ANSWER_WITHIN_S))
-    return {network.nodes[node].host for node, silence in silences.items() if silence}
 
-
-def _warning(hosts: set[str]) -> str:
-    return f"The token may still work on {_some(hosts)}, where a node has not confirmed its end"
+def _warning(copies: Iterable[Copy]) -> str:
+    hosts = _some({copy.host for copy in copies})
+    return f"The token may still work on {hosts}, where a node has not confirmed its end"
 
 
 def _some(hosts: set[str]) -> str:

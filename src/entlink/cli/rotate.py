@@ -10,16 +10,18 @@ every application must have its rewritten credential.
 
 import argparse
 import time
-from functools import partial
 
 from entlink.cli import revocation
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.monitor.hosts import survey_hosts
-from entlink.runtime.config.board import COMMAND_TIMEOUT_S
+from entlink.cli.reload import announce
+from entlink.monitor.hosts import running_hosts, views
+from entlink.runtime.config import files, publishing
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.rotation import Phase, rotate
-from entlink.runtime.config.vault import load_rotation, readable_keyrings
+from entlink.runtime.config.network_file import peek_network
+from entlink.runtime.config.rotation import NoRotation, Phase, rotate
+from entlink.runtime.config.vault import load_rotation
 
 _NOTICED_WITHIN_S = 2.0
 
@@ -30,15 +32,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    layout = layout_of(args)
-    retired = {}
-    if args.phase == Phase.RETIRE:
-        _check_exports(layout)
-        for part, keyring in readable_keyrings(layout, layout.parts_with_secrets()).items():
-            retired[part] = [old for _, *rest in keyring.token_digests.values() for old in rest]
-    revocation.revoke(
-        layout, partial(rotate, layout, Phase(args.phase)), retired, only_tokens=False
-    )
+    layout, phase = layout_of(args), Phase(args.phase)
+    if phase != Phase.RETIRE or not publishing.is_draft(layout, peek_network(layout)):
+        announce(layout, rotate(layout, phase))
+        return 0
+    _check_exports(layout)
+    try:
+        changed = rotate(layout, phase)
+    except NoRotation as error:  # An interrupted run may have left its tokens unconfirmed.
+        with files.locked(layout.directory):
+            publishing.publish(layout)
+        revocation.confirm(layout, [], revocation.Scope())
+        raise CommandError(f"{error}. Every node refuses the tokens that were retired") from None
+    revocation.confirm(layout, changed, revocation.Scope(), only_tokens=False)
     return 0
 
 
@@ -46,10 +52,13 @@ def _check_exports(layout: Layout) -> None:
     """With etcd, the old secrets stop working at once, also on a host that has no others."""
     rotation, deadline_s = load_rotation(layout), time.monotonic() + _NOTICED_WITHIN_S
     while rotation and rotation.phase == Phase.SWITCH:
-        hosts = found.hosts if (found := survey_hosts(layout, COMMAND_TIMEOUT_S)) else []
-        if not (
-            needy := [host.name for host in hosts if host.state == "up" and host.needs_secrets]
-        ):
+        with files.locked(layout.directory):
+            latest = publishing.fetch(layout)
+        network = latest.network if latest else peek_network(layout)
+        notices = Board(layout, network).notices()
+        running = running_hosts(network, notices)
+        hosts = views(network, notices)
+        if not (needy := [at.name for at in hosts if at.name in running and at.needs_secrets]):
             return
         if time.monotonic() > deadline_s:
             raise CommandError(f"nothing was retired. First export to {', '.join(needy)}")

@@ -1,7 +1,8 @@
 """Set up unattended take-over, or deal with an etcd that is down or was restored.
 
 entlink takeover setup --etcd URL,... --standby HOST    begin, or choose the standbys afresh
-entlink takeover restore        give a restored or emptied etcd the newest network file
+entlink takeover restore        give a restored or emptied etcd the newest network file,
+                                or a first folder from a backup new secrets for those that it lacks
 entlink takeover trust-files    on a host: start with its own files, although etcd is down
 """
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, confirm, first_layout_of, layout_of
-from entlink.cli.reload import announce
+from entlink.cli.reload import MAX_NAMED, announce
 from entlink.monitor.overview import survey
 from entlink.monitor.probe import DEFAULT_TIMEOUT_S
 from entlink.runtime.config import changes, files, publishing, versions
@@ -21,6 +22,8 @@ from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision, Takeover
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.vault import load_outdated
+from entlink.runtime.errors import first_of
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.setup import TakeoverPlan
@@ -133,6 +136,7 @@ def _restore(args: argparse.Namespace) -> None:
     board = Board(layout, draft)
     if not (notices := board.notices()).has_lost(draft.revision):
         print(f"etcd has version {notices.head.number}, and no host has told of a later one.")
+        _replace_outdated(layout, is_sure=args.yes)
         return
     known = board.latest(), versions.kept(layout, draft.revision)
     running = {host: at.revision for host, at in notices.reports.items() if host in notices.leased}
@@ -164,6 +168,17 @@ def _restore(args: argparse.Namespace) -> None:
     with files.locked(layout.directory):
         publishing.fetch(layout)
     print(f"etcd now has version {newest.revision.number}.")
+
+
+def _replace_outdated(layout: Layout, *, is_sure: bool) -> None:
+    with files.locked(layout.directory):
+        publishing.fetch(layout)
+    if parts := [*load_outdated(layout)]:
+        print(f"This folder lacks the latest secrets of {first_of(parts, MAX_NAMED)}.")
+        if is_sure or confirm("Issue new ones? The credentials that it lacks then stop working."):
+            announce(layout, changes.replace_outdated(layout))
+        else:
+            print("Nothing was changed.")
 
 
 def _trust_files(args: argparse.Namespace) -> None:

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from entlink.client import dialling
 from entlink.client.aio import AsyncClient
-from entlink.client.calls import waiting
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError, EntlinkError, NodeUnreachable, ProtocolError
@@ -21,7 +20,7 @@ from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
-from entlink.wire.client_messages import Ok, Report, Revoke, Status
+from entlink.wire.client_messages import Report, Status
 
 DEFAULT_TIMEOUT_S = 2.0
 _KNOCK_EVERY_S = 0.5
@@ -75,14 +74,6 @@ class NodeProbe:
         return await self.ask(
             lambda c: c.drain(is_drained(drains), peer=peer, drains=drains, removals=removals)
         )
-
-    async def revoke(self, digests: Iterable[bytes]) -> NoAnswer | None:
-        """The node refuses the tokens with these digests for good."""
-
-        async def tell(client: AsyncClient) -> None:
-            await client._run(waiting.ask(client, Revoke, Ok, digests=[*map(bytes.hex, digests)]))
-
-        return await self.ask(tell)
 
     async def try_processor(self) -> NoAnswer | None:
         """Run programs that do nothing."""

@@ -98,6 +98,10 @@ class HostReport(Struct, omit_defaults=True):
     """By node, the missing hosts' links whose whole history its running process has."""
     removal_marks: dict[str, dict[str, int]] = {}
     """Those that 0.5.0 has left in only some folders. Every host keeps each, and passes it on."""
+    revoked: dict[str, list[bytes]] = {}
+    """By node, the digests of revoked tokens that its version still names. Standbys keep them."""
+    lagging: list[str] = []
+    """The nodes that may run there with other secrets than its version names."""
     trial: Trial | None = None
     trouble: str = ""
 

@@ -24,6 +24,7 @@ from entlink.runtime.config import (
     files,
     hosts_keys,
     incarnations,
+    outdated,
     publishing,
     recorders,
     topology,
@@ -54,6 +55,8 @@ from entlink.runtime.config.vault import (
     among,
     issue_secrets,
     load_keyrings,
+    load_outdated,
+    readable_keyrings,
     save_credentials,
     save_keyrings,
 )
@@ -248,20 +251,40 @@ def renew_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> li
         return _save(layout, network, edit, renewed)
 
 
-def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
+def remove_application(
+    layout: Layout, app: str, nodes: Iterable[str] = (), *, may_repeat: bool = False
+) -> list[str]:
+    """With `may_repeat`, a node from which it has been removed before is no mistake."""
     if app == OPERATOR:
         raise NetworkError(f"every node needs its {OPERATOR!r}")
     with _editing(layout) as (network, edit):
         nodes = nodes or [name for name, node in network.nodes.items() if app in node.applications]
-        if not nodes and all(app != each for _, each in edit.left.applications):
+        former = {node for node, each in edit.left.applications if each == app}
+        if may_repeat:
+            others = (n for n in nodes or network.nodes if app not in network.node(n).applications)
+            former |= {n for n, at in readable_keyrings(layout, others).items() if at.has_had(app)}
+        if not (nodes or former):
             raise NetworkError(f"no node has the application {app!r}")
         for node in nodes:
             had = network.node(node).applications.pop(app, None)
-            if not had and (node, app) not in edit.left.applications:
+            if not had and node not in former:
                 raise NetworkError(f"{node} has no application {app!r}")
-        if all(app not in node.applications for node in network.nodes.values()):
-            network.limits.pop(app, None)
         return _save(layout, network, edit)
+
+
+def note_revoked(layout: Layout, tokens: Mapping[str, Iterable[tuple[str, bytes]]]) -> None:
+    """Revoke these nodes' tokens without an edit, which etcd cannot take. Exports carry that."""
+    with files.locked(layout.directory):
+        old = readable_keyrings(layout, tokens)
+        save_keyrings(layout, {n: each.with_revoked(tokens[n]) for n, each in old.items()}, old)
+
+
+def replace_outdated(layout: Layout) -> list[str]:
+    """Issue new secrets for those that a first folder from a backup lacks."""
+    with files.locked(layout.directory):
+        renewed = outdated.give_up(layout, _latest(layout))
+    with _editing(layout) as (network, edit):
+        return _save(layout, network, edit, renewed)
 
 
 def check_moves(network: Network, hosts: Mapping[str, str]) -> None:
@@ -385,7 +408,10 @@ def _editing(
         incarnations.check_unmoved(network, unmoved or {})
         edit, pending = _Edit(upkeep.Purged([], set(), set(), set()), set()), None
         if not (was_settled := is_settled(layout)):
-            edit = _Edit(upkeep.purge(layout, network), None)
+            parts = None
+            if lacking := load_outdated(layout):
+                parts = (layout.parts_with_secrets() | network.parts.keys()) - lacking.keys()
+            edit = _Edit(upkeep.purge(layout, network, parts=parts), parts)
             upkeep.follow_addresses(layout, network)
             if network.takeover and publishing.has_edits(layout, network):
                 pending = peek_network(layout)
@@ -440,6 +466,9 @@ def _save(
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     before, changed = peek_network(layout), [*edit.left.changed]
+    if network.limits:  # They end with their application, so a namesake begins without any.
+        lasting = before.applications & network.applications
+        network.limits = {app: at for app, at in network.limits.items() if app in lasting}
     check_network(network, before)
     incarnations.note_founders(network, before)
     if edit.parts is not None:

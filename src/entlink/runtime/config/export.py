@@ -1,6 +1,6 @@
 """Picks out the files that one machine needs."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import is_settled, load_network
-from entlink.runtime.config.vault import among
+from entlink.runtime.config.vault import among, check_up_to_date, load_outdated
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.progress import counted
 from entlink.system.paths import exists
@@ -28,18 +28,31 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     return Layout(directory)
 
 
+def export_all(layout: Layout, parent: Path) -> tuple[Network, list[Path]]:
+    """Give each host a folder, also one that an edit by hand has just left without parts."""
+    return _export(layout, None, parent.joinpath)
+
+
 def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> Network:
     """Returns what they got."""
+    return _export(layout, directories.keys(), directories.__getitem__)[0]
+
+
+def _export(
+    layout: Layout, hosts: Set[str] | None, folder_of: Callable[[str], Path]
+) -> tuple[Network, list[Path]]:
     with files.locked(layout.directory):
         network, data, own = load_network(layout), None, None
         if is_settled(layout):
-            own = {name for name, at in network.parts.items() if directories.keys() & at.hosts}
+            own = {n for n, at in network.parts.items() if hosts is None or hosts & {*at.hosts}}
         if publishing.is_draft(layout, network):
             network, data = publishing.publish(layout, edit=None if own is None else (network, own))
         elif own is None:
             upkeep.follow_addresses(layout, network)
-        _check_secrets(layout, network, own)
         held, former = network.parts_by_holder(), incarnations.former_hosts(layout, network)
+        directories = {at: folder_of(at) for at in ((*held, *former) if hosts is None else hosts)}
+        check_up_to_date(layout, {part for host in directories for part in held.get(host, ())})
+        _check_secrets(layout, network, own)
         for host, directory in directories.items():
             _check_target(network, host, Layout(directory))
             if host not in held and host not in former:
@@ -54,12 +67,12 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> Network:
             else:
                 first = target.network_file
                 files.write(first, data or layout.network_file.read_bytes(), files.PUBLIC)
-    return network
+    return network, [*directories.values()]
 
 
 def _check_secrets(layout: Layout, network: Network, parts: Set[str] | None) -> None:
     """A file that was edited by hand, or put back, can name what has no secrets."""
-    nodes = network.nodes.keys() & layout.parts_with_secrets()
+    nodes = network.nodes.keys() & layout.parts_with_secrets() - load_outdated(layout).keys()
     own = [node for node in among(nodes, parts) if layout.is_for(network.nodes[node].host)]
     for node, excerpt in sorted(excerpts(network, own).items()):
         keyring = load_keyring(layout, node)

@@ -1,7 +1,7 @@
 """One part's secrets, and the configuration that they make together with the network file."""
 
 import hmac
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -28,6 +28,8 @@ Locate = Callable[[Endpoint], Address]
 
 MAX_RETENTION_S = 10**9
 """Over 30 years. Any longer time means the same, and would not fit a node's nanoseconds."""
+MAX_REVOKED = 1024
+"""A node remembers so many revoked tokens, which one `Revoke` can name."""
 
 
 class Identity(Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,6 +53,20 @@ class Keyring(files.Versioned):
     """See application_ids.py. An application from before 0.6.0 is not listed."""
     last_application_id: int = 0
     """The highest that the node has had."""
+    revoked: tuple[tuple[str, bytes], ...] | UnsetType = UNSET
+    """The latest of the node's revoked tokens: each one's application, and its digest."""
+
+    @property
+    def tokens(self) -> list[tuple[str, bytes]]:
+        """Each one's application, and its digest."""
+        return [(app, digest) for app, some in self.token_digests.items() for digest in some]
+
+    def has_had(self, app: str) -> bool:
+        return app in self.token_digests or any(app == each for each, _ in self.revoked or ())
+
+    def with_revoked(self, tokens: Iterable[tuple[str, bytes]]) -> "Keyring":
+        revoked = tuple(dict.fromkeys([*(self.revoked or ()), *tokens]))
+        return replace(self, revoked=revoked[-MAX_REVOKED:] or UNSET)
 
     @property
     def exported_at(self) -> int:

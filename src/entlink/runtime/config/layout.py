@@ -68,9 +68,18 @@ class Layout:
     def successors(self) -> list[Path]:
         return matching(self.directory, "replaced/*.json")
 
+    @property
+    def revoked(self) -> Path:
+        return self.directory / "revoked"
+
     def revocations(self, node: str) -> Path:
-        """A folder with a file for each token that an operator has revoked at the node itself."""
-        return self.directory / "revoked" / node
+        """A folder with a file for each of the node's tokens that this host knows to be revoked."""
+        return self.revoked / node
+
+    @property
+    def outdated(self) -> Path:
+        """In a first folder from a backup: the parts whose secrets have changed since."""
+        return self.directory / "outdated.json"
 
     def version(self, number: int) -> Path:
         """A version of the network file, as it was in etcd."""

@@ -250,6 +250,10 @@ class Network(NetworkSettings, kw_only=True):
         return {**self.hardware, **self.nodes, **self.recorders}
 
     @property
+    def applications(self) -> set[str]:
+        return {app for node in self.nodes.values() for app in node.applications}
+
+    @property
     def removed_links(self) -> list[str]:
         """Those whose nodes are both still there, and so can settle its orders."""
         gone = (link for link in self.removals if link not in self.links)

@@ -14,6 +14,7 @@ import msgspec
 from entlink.runtime.config import (
     hosts_keys,
     incarnations,
+    outdated,
     secret_marks,
     standbys,
     topology,
@@ -34,7 +35,7 @@ from entlink.runtime.config.network_file import (
     peek_network,
     save_network,
 )
-from entlink.runtime.config.vault import among, load_keyrings
+from entlink.runtime.config.vault import among, load_keyrings, load_outdated
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 from entlink.wire import header
@@ -45,6 +46,10 @@ _ABSENT = object()
 
 class _InDoubt(EtcdDown):
     """The version may have reached etcd, or may still do so."""
+
+
+class _LostVersions(EtcdRefused):
+    """It takes no version until it has been restored."""
 
 
 def is_draft(layout: Layout, network: Network) -> bool:
@@ -63,9 +68,11 @@ def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | Non
 
 def _fetch(layout: Layout, draft: Network, board: Board) -> Version | None:
     if (notices := board.notices()).has_lost(draft.revision):
-        raise NetworkError(LOST_VERSIONS)
+        raise _LostVersions(LOST_VERSIONS)
     base = versions.kept(layout, draft.revision)
     latest = base if base and notices.head == draft.revision else board.latest()
+    if latest:
+        outdated.review(layout, draft, latest.network)
     if not latest or latest.revision == draft.revision:
         return latest
     if is_settled(layout) and latest.network.secret_marks == draft.secret_marks:  # A move.
@@ -98,14 +105,14 @@ def publish(
             edit = None
         return version
     except NetworkError as error:
-        if isinstance(error, EtcdDown) and not moves:
+        if isinstance(error, EtcdDown) and not (moves or isinstance(error, _LostVersions)):
             known = versions.kept(layout, (draft := load_network(layout)).revision)
             if known and known.network == _successor(layout, draft, known.network, None):
                 return known
         if undo and not isinstance(error, _InDoubt):
             undo()
-            raise NetworkError(f"{error}. Nothing was changed") from None
-        if not isinstance(error, EtcdDown):
+            raise type(error)(f"{error}. Nothing was changed") from None
+        if not isinstance(error, EtcdDown) or isinstance(error, _LostVersions):
             raise
         if unmoved or moves:
             raise EtcdDown(
@@ -223,7 +230,8 @@ def _successor(
     moved = {*upkeep.differing(_places(latest) if latest else places, _places(network))}
     upkeep.follow_addresses(layout, network, None if parts is None else moved)
     parts = {*parts, *moved} if parts is not None and latest and latest.secret_marks else None
-    keyrings, keys = load_keyrings(layout, among(places, parts)), hosts_keys.read_keys(layout)
+    current = among(places.keys() - load_outdated(layout).keys(), parts)
+    keyrings, keys = load_keyrings(layout, current), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
     marks = network.secret_marks | secret_marks.of(secret_marks.needed(network, keyrings))

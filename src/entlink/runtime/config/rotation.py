@@ -41,6 +41,10 @@ from entlink.system.paths import exists
 T = TypeVar("T")
 
 
+class NoRotation(NetworkError):
+    """None is under way."""
+
+
 def rotate(layout: Layout, phase: Phase) -> list[str]:
     """Returns the parts whose secrets changed."""
     with editing(layout) as network:
@@ -67,7 +71,7 @@ def rotate(layout: Layout, phase: Phase) -> list[str]:
 def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
     if (rotation := load_rotation(layout)) is None:
         if phase != Phase.PREPARE:
-            raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
+            raise NoRotation(f"no rotation is under way: {Phase.PREPARE} comes first")
         rotation = SecretRotation(issue_secrets(network, os.urandom), phase)
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):

@@ -85,7 +85,7 @@ def lacking(network: Network, marks: Mapping[str, bytes]) -> dict[str, int]:
     """The parts that are not shown to have all that the version names, and how much they lack."""
     named = network.secret_marks
     others = (part for part in marks if marks[part] != named.get(part))
-    counts = {part: len(_named(network, part) - _split(marks[part])) for part in others}
+    counts = {part: len(named_for(network, part) - _split(marks[part])) for part in others}
     return {part: count for part, count in counts.items() if count or not named.get(part)}
 
 
@@ -120,7 +120,7 @@ def with_first_secrets(
     """The keyrings that gain recorders' secrets which the version names, and a host can derive."""
     gained: dict[str, Keyring] = {}
     new = Keyring(exported_with=network.revision.number)
-    named = {part: _named(network, part) for part in parts}
+    named = {part: named_for(network, part) for part in parts}
     for key, *pair in recorder_keys(network, named):
         for part in filter(named.__contains__, pair):
             had = keyrings.get(part, None if part in network.nodes else new)
@@ -146,7 +146,7 @@ def usable_keyring(network: Network, part: str, keyring: Keyring) -> Keyring:
     if not network.takeover:
         return keyring
     usable, exported = needed(network, {part: keyring})[part], keyring.exported_at
-    named = _named(network, part) if exported < network.revision.number else None
+    named = named_for(network, part) if exported < network.revision.number else None
 
     def sift(key: str, secrets: tuple[bytes, ...], since: int) -> tuple[bytes, ...]:
         kept = tuple(s for s in secrets if (mark(s) in named if named else since <= exported))
@@ -165,7 +165,7 @@ def _since(network: Network, key: str) -> int:
     return link.since if (link := network.links.get(link_of(key))) else 0
 
 
-def _named(network: Network, part: str) -> set[bytes]:
+def named_for(network: Network, part: str) -> set[bytes]:
     return _split(network.secret_marks.get(part, b""))
 
 

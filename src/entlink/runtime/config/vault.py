@@ -8,6 +8,7 @@ from contextlib import suppress
 from enum import StrEnum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
@@ -24,11 +25,12 @@ from entlink.runtime.config.keyring import (
 )
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, first_of
 from entlink.runtime.progress import counted
 from entlink.system.paths import exists, matching
 
 SECRET_BYTES = 32
+_MAX_NAMED = 20
 
 
 class Vault(Struct):
@@ -50,6 +52,33 @@ class SecretRotation(files.Versioned):
     """The last that was begun."""
     hosts_key: str = ""
     """The new one, with take-over."""
+
+
+class OutdatedPart(Struct, frozen=True):
+    version: int
+    """That of the network file to which the folder's secrets of this part belong."""
+    host: str
+
+
+class Outdated(files.Versioned):
+    """See outdated.py."""
+
+    parts: dict[str, OutdatedPart]
+
+
+def load_outdated(layout: Layout) -> dict[str, OutdatedPart]:
+    return files.read(layout.outdated, Outdated).parts if exists(layout.outdated) else {}
+
+
+def check_up_to_date(layout: Layout, parts: Container[str]) -> None:
+    outdated = load_outdated(layout)
+    if found := [f"{name} on {at.host}" for name, at in outdated.items() if name in parts]:
+        raise NetworkError(
+            f"nothing was changed, as this folder is from before the last change to the secrets "
+            f"of {first_of(found, _MAX_NAMED)}. Copy secrets/PART.json and credentials/PART/ here "
+            "from the folder of each one's host. If no host has them, "
+            "`entlink takeover restore` issues new ones"
+        )
 
 
 def load_rotation(layout: Layout) -> SecretRotation | None:
@@ -116,6 +145,8 @@ def among(names: Iterable[str], parts: Container[str] | None) -> list[str]:
 
 
 def load_keyrings(layout: Layout, parts: Collection[str]) -> dict[str, Keyring]:
+    """For an edit."""
+    check_up_to_date(layout, parts)
     return {part: load_keyring(layout, part) for part in counted("Reading secrets", parts)}
 
 
@@ -131,10 +162,19 @@ def readable_keyrings(layout: Layout, parts: Iterable[str]) -> dict[str, Keyring
 def save_keyrings(
     layout: Layout, keyrings: dict[str, Keyring], old: dict[str, Keyring]
 ) -> list[str]:
-    """Write those that differ from `old`, and name them."""
+    """Write those that differ from `old`, and name them. A token that leaves one is revoked."""
+    keyrings = {part: _succeeding(old.get(part), each) for part, each in keyrings.items()}
     changed = [part for part, keyring in keyrings.items() if keyring != old.get(part)]
     files.write_private({layout.secrets(part): keyrings[part] for part in changed})
     return changed
+
+
+def _succeeding(old: Keyring | None, new: Keyring) -> Keyring:
+    if old is None or (old.token_digests, old.revoked) == (new.token_digests, new.revoked):
+        return new
+    kept = {*new.tokens}
+    dropped = (each for each in old.tokens if each not in kept)
+    return replace(new, revoked=old.revoked).with_revoked([*(new.revoked or ()), *dropped])
 
 
 def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:

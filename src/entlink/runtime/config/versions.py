@@ -5,7 +5,7 @@ from pathlib import Path
 from entlink.runtime.config import files
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Revision
+from entlink.runtime.config.network import Network, Revision
 from entlink.runtime.config.network_file import parse_checked, parse_network, parsed_once
 from entlink.system.paths import exists
 
@@ -25,6 +25,12 @@ def kept(layout: Layout, revision: Revision) -> Version | None:
         network = parsed_once(data := files.read_bytes(path), path, parse_checked)
         return Version(network, data) if network.revision == revision else None
     return None
+
+
+def kept_before(layout: Layout, number: int) -> Network | None:
+    """The latest that has this number or a lower one."""
+    paths = [path for path in layout.versions() if path <= layout.version(number)]
+    return _read(paths[-1]).network if paths else None
 
 
 def newest(layout: Layout) -> Version:

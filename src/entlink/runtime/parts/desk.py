@@ -71,6 +71,8 @@ class DeskAnswer(Struct):
     """Why each part that a supervisor cannot start has failed."""
     forgone: list[str] = []
     """Some of a node's orders that have ended without outcomes which its disk had at its start."""
+    marks: bytes | None = None
+    """Those that the version with which a node runs names for its secrets."""
 
 
 class Caller:

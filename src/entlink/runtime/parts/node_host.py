@@ -120,7 +120,14 @@ class NodeHost(CoreHost):
         wanted = wanted_workers(self._settings.network, name, self._settings.cpus)
         if wanted != self._settings.workers:
             notes.append(f"its number of workers becomes {wanted} at `entlink restart {name}`")
-        return DeskAnswer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
+        notes += [
+            f"its secrets have a revoked token of {app}: replace it with `entlink app renew`"
+            for app, digests in self._settings.keyring.token_digests.items()
+            if self._settings.revoked.issuperset(digests)
+        ][:_MAX_NAMED]
+        marks = self._settings.network.secret_marks.get(name, b"")
+        forgone = forgone[:_MAX_NAMED]
+        return DeskAnswer(None, notes, address, histories, forgone=forgone, marks=marks)
 
     def rest(self, _at_most_s: float) -> None:
         while self._syncer.is_busy:
@@ -181,7 +188,7 @@ class NodeHost(CoreHost):
         self._settings = self._settings._replace(revoked=self._settings.revoked | digests)
         try:
             revocations.save(self._layout, self._settings.name, digests)
-        except (OSError, NetworkError) as error:
+        except OSError as error:
             return str(error)
         return None
 

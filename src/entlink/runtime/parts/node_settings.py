@@ -86,9 +86,12 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     ids = application_ids.in_version(
         application_ids.load(layout, name, held), network, name, held, keyring
     )
-    revoked = revocations.load(layout, name)
+    tokens, exported = {at for _, at in held.tokens}, [at for _, at in held.revoked or ()]
+    with suppress(OSError):
+        revocations.adopt(layout, name, exported, tokens)
+    revoked = revocations.load(layout, name).union(exported)
     if old:  # Its disk may have failed to save one.
-        revoked |= old.revoked & {each for some in held.token_digests.values() for each in some}
+        revoked |= old.revoked & tokens
     else:
         with suppress(OSError):  # Only the monitor reads it.
             layout.last_host(name).write_text(entry.host)

@@ -12,6 +12,7 @@ from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from entlink.model.time import MS, NEVER
+from entlink.runtime.config import revocations
 from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
@@ -42,10 +43,12 @@ class News:
         self._concerned |= {at for at in parts if at not in found or had.get(at) != self._facts[at]}
 
     def _facts_of(self, part: str, excerpt: Network) -> object:
-        keyring = None
-        with suppress(NetworkError):
+        secrets = None
+        with suppress(NetworkError, OSError):
             keyring = replace(load_keyring(self._layout, part), exported_with=UNSET)
-        digest = hashlib.sha256(msgpack.encode(keyring)).digest()
+            revoked = revocations.load(self._layout, part) if keyring.token_digests else ()
+            secrets = keyring, [digest for _, digest in keyring.tokens if digest in revoked]
+        digest = hashlib.sha256(msgpack.encode(secrets)).digest()
         return replace(excerpt, revision=Revision()), digest
 
     def tell(self, running: Collection[str], now: int, *, is_move: bool) -> None:

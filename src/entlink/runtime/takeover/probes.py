@@ -8,6 +8,7 @@ import os
 import socket
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from threading import Thread
 
 import msgspec
@@ -18,6 +19,7 @@ from entlink.model.time import SECOND
 from entlink.runtime.config.addresses import Endpoint, family_of, listening_address
 from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.config.revocations import ASKING, CONFIRMING
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import bind
@@ -58,8 +60,13 @@ class Probes:
         keys: HostsKeys,
         is_cut_off: Callable[[str], bool],
         on_news: Callable[[], object],
+        on_revocation: Callable[[bytes, Callable[[], None]], None] = lambda *_: None,
     ) -> None:
-        """The news is that a host is suspect or has a later version, or that a ward is lost."""
+        """The news is that a host is suspect or has a later version, or that a ward is lost.
+
+        A command's revocation comes to the same port, and is passed on with a way to confirm it.
+        """
+        self._on_revocation = on_revocation
         self._revision, self._latest = Revision(), 0
         self._targets: dict[str, tuple[Endpoint, int]] = {}  # each with its rounds between probes
         self._asked = self._targets
@@ -139,9 +146,13 @@ class Probes:
     def _receive(self, _events: int) -> None:
         with suppress(OSError, NetworkError, msgspec.DecodeError):
             data, source = self._socket.recvfrom(_MAX_BYTES)
-            self._hear(
-                msgspec.msgpack.decode(self.keys.unseal(_PURPOSE, data), type=_Probe), source
-            )
+            try:
+                probe = self.keys.unseal(_PURPOSE, data)
+            except NetworkError:
+                notice = self.keys.unseal(ASKING, data)
+                self._on_revocation(notice, partial(self._send_sealed, CONFIRMING, notice, source))
+            else:
+                self._hear(msgspec.msgpack.decode(probe, type=_Probe), source)
 
     def _hear(self, probe: _Probe, source: tuple[str, int]) -> None:
         if probe.answer is None and probe.answerer == self._host:
@@ -160,8 +171,9 @@ class Probes:
                 self._left_in[probe.answerer] = probe.round
 
     def _send(self, probe: _Probe, address: tuple[str, int]) -> None:
+        self._send_sealed(_PURPOSE, msgspec.msgpack.encode(probe), address)
+
+    def _send_sealed(self, purpose: str, data: bytes, address: tuple[str, int]) -> None:
         if not self._is_cut_off(address[0]):
             with suppress(OSError):
-                self._socket.sendto(
-                    self.keys.seal(_PURPOSE, msgspec.msgpack.encode(probe)), address
-                )
+                self._socket.sendto(self.keys.seal(purpose, data), address)

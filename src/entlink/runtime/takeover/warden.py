@@ -29,6 +29,7 @@ from entlink.runtime.takeover.lease import Lease
 from entlink.runtime.takeover.moves import Moves
 from entlink.runtime.takeover.probes import LOST_AFTER_S, SUSPECT_AFTER_S, Probes
 from entlink.runtime.takeover.returns import Returns
+from entlink.runtime.takeover.revoking import Reloads, Revocations
 from entlink.runtime.takeover.room import Room
 from entlink.runtime.takeover.timers import Timers
 from entlink.runtime.takeover.upgrades import Upgrades
@@ -72,7 +73,9 @@ class Warden:
         self._address = own = Endpoint(host, entry.port if entry else 0)
         self._cuts = InjectedCuts(options.schedule_file)
         keys = HostsKeys.load(layout, self._network)
-        self._probes = Probes(own, keys, self._cuts.hides, self._wake)
+        reload_nodes = partial(self._tell_supervisor, control.NEW_VERSION)
+        self._revocations, self._reloads = Revocations(layout, host, reload_nodes), Reloads(layout)
+        self._probes = Probes(own, keys, self._cuts.hides, self._wake, self._revocations.hear)
         self._probes.aim(self._network)  # It answers before etcd's slow library is loaded.
         self._board = self._new_board()
         self._witnesses = Witnesses(layout, host, self._wake)
@@ -144,6 +147,7 @@ class Warden:
             recall.check_stop(self._network, self._host, last.run if last else None)
         try:
             self._keep_marks(notices)
+            self._revocations.learn(self._network, notices)
             self._follow(notices)
             self._watch_lapses(notices)
         finally:
@@ -231,6 +235,8 @@ class Warden:
             silent=[host for host in missing if self._probes.silence_s(host) >= SUSPECT_AFTER_S],
             whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole()),
             removal_marks=self._marks,
+            revoked=self._revocations.unpublished(self._network),
+            lagging=self._reloads.lagging(self._network, self._host),
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )

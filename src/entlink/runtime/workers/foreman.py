@@ -111,6 +111,7 @@ class Foreman(CoreHost):
         for answer in others:
             first.histories |= answer.histories
             first.forgone += answer.forgone
+            first.marks = first.marks if answer.marks == first.marks else None
         return first
 
     def rest(self, at_most_s: float) -> None:

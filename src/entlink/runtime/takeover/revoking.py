@@ -1,0 +1,120 @@
+"""A warden's part in revoking tokens: it keeps what others tell it, and says what still lags."""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from entlink.runtime.config import files, revocations, secret_marks
+from entlink.runtime.config.board import Notices
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, is_node
+from entlink.runtime.config.revocations import Notice
+from entlink.runtime.parts import desk, locks
+from entlink.runtime.parts.desk import Caller, Question
+from entlink.runtime.takeover.errands import Errand
+from entlink.system.paths import matching
+
+_MAX_WAITING = 1024
+
+log = logging.getLogger(__name__)
+
+
+class Revocations:
+    def __init__(self, layout: Layout, host: str, reload_nodes: Callable[[], object]) -> None:
+        self._layout, self._host, self._reload_nodes = layout, host, reload_nodes
+        self._saved: dict[str, frozenset[bytes]] = {}
+        self._stamp = -1
+        self._waiting = deque[tuple[bytes, Callable[[], None]]](maxlen=_MAX_WAITING)
+        self._errand = Errand(0)
+
+    def unpublished(self, network: Network) -> dict[str, list[bytes]]:
+        """By node, the revoked tokens that this version still names, as after an outage of etcd."""
+        self._read_if_new()
+        self._saved = {
+            node: left
+            for node, digests in self._saved.items()
+            if (named := secret_marks.named_for(network, node))
+            and (left := frozenset(d for d in digests if secret_marks.mark(d) in named))
+        }
+        return {node: sorted(digests) for node, digests in self._saved.items()}
+
+    def learn(self, network: Network, notices: Notices) -> None:
+        """They must be here before any version that brings their node, so a standby keeps them."""
+        self._read_if_new()
+        for report in notices.reports.values():
+            for node, digests in report.revoked.items():
+                is_held = node in network.nodes and self._host in network.nodes[node].hosts
+                if is_held and not self._saved.get(node, frozenset()).issuperset(digests):
+                    self._keep(node, digests)
+
+    def hear(self, data: bytes, confirm: Callable[[], None]) -> None:
+        """Take a command's `Notice`, without waiting for the disk. It repeats an unanswered one."""
+        self._waiting.append((data, confirm))
+        self._errand.start_if_due(self._answer_waiting)
+
+    def _answer_waiting(self) -> None:
+        while self._waiting:
+            data, confirm = self._waiting.popleft()
+            try:
+                if (notice := msgspec.msgpack.decode(data, type=Notice)).host == self._host:
+                    self._keep(notice.node, notice.digests)
+                    if not locks.is_running(self._layout, notice.node):  # or it confirms itself
+                        confirm()
+            except (OSError, msgspec.DecodeError) as error:
+                log.error("cannot save a revocation: %s", error)
+
+    def _keep(self, node: str, digests: list[bytes] | tuple[bytes, ...]) -> None:
+        if not revocations.load(self._layout, node).issuperset(digests):
+            revocations.save(self._layout, node, digests)
+            self._reload_nodes()
+
+    def _read_if_new(self) -> None:
+        if (stamp := files.stamp(self._layout.revoked)) != self._stamp:
+            nodes = (path.name for path in matching(self._layout.revoked, "*"))
+            self._saved = {node: revocations.load(self._layout, node) for node in nodes}
+            self._stamp = stamp
+
+
+class Reloads:
+    """A host has a version before its nodes do, and a node can fail to take one on."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout = layout
+        running = (name for name in locks.running(layout) if is_node(name))
+        self._marks: dict[str, bytes | None] = dict.fromkeys(running)
+        """Those of the secrets with which each node was last seen to run."""
+        self._calls: dict[str, Caller] = {}
+
+    def lagging(self, network: Network, host: str) -> list[str]:
+        """The nodes that may run here with other secrets than this version names."""
+        named = network.secret_marks
+        own = {n: named.get(n, b"") for n, at in network.nodes.items() if at.host == host}
+        self._marks = own | {n: at for n, at in self._marks.items() if n in network.nodes}
+        for node in self._calls.keys() - self._marks.keys():
+            self._calls.pop(node).close()
+        lagging = []
+        for node in self._marks:
+            if self._marks[node] != (wanted := named.get(node, b"")):
+                with suppress(OSError):
+                    self._inquire(node, wanted)
+                lagging += [node] if self._marks[node] != wanted else []
+        return lagging
+
+    def _inquire(self, node: str, wanted: bytes) -> None:
+        """It never waits, and a paused node gets only one question."""
+        if caller := self._calls.get(node):
+            if (data := caller.receive(0)) is None:
+                return
+            self._calls.pop(node).close()
+            if data:
+                self._marks[node] = msgspec.msgpack.decode(data, type=desk.DeskAnswer).marks
+        if not locks.is_running(self._layout, node):
+            self._marks[node] = wanted
+        elif self._marks[node] != wanted and (new := desk.call(self._layout, node, _REPORT)):
+            self._calls[node] = new
+
+
+_REPORT = Question("report")
