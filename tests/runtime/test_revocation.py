@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from pathlib import Path
 from threading import Event, Thread
 
@@ -97,7 +98,10 @@ def test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_aga
                 break
         assert command(copy, *words.split()) == 0
         assert not copy.credential("b", "bob").exists()
-        assert not copy.secrets("b").exists() or '"bob"' not in copy.secrets("b").read_text()
+        if copy.secrets("b").exists():
+            held = load_keyring(copy, "b")
+            assert "bob" not in held.token_digests | held.application_ids
+            assert ("bob", sha256(revoked.token.encode()).digest()) in held.revoked
         assert '"bob"' not in copy.rotation_file.read_text()
         changes.add_links(copy, {("b", "d"): FAST})
         changes.add_application(copy, "bob")

@@ -187,7 +187,7 @@ def test_an_export_that_is_ahead_of_its_hosts_version_revokes_a_token_and_stops_
     revoked = shutil.copy(site.first.credential("a", "bob"), tmp_path)
     site.running.pop(A).close()
     site.running.pop(SPARE).close()
-    assert command(site.first, "app", "remove", "bob", "a") == 0
+    assert command(site.first, "app", "remove", "bob", "a") == 2  # Its host has not confirmed it.
     site.etcd.kill()
     site.start(A)
     eventually(

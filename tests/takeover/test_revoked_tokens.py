@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 from hashlib import sha256
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +19,6 @@ from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.wire.client_messages import Ok, Revoke
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.sites import AN_HOUR, SPARE, A, B, C, warden_of
 
 
@@ -101,7 +101,7 @@ def test_a_token_is_revoked_while_etcd_is_down(site, capsys):
     assert command(site.first, "app", "remove", "alice") == 0
 
 
-@fails_if("has_moved", "a knock that is denied counts as no answer")
+@pytest.mark.parametrize("has_moved", [False, True])
 def test_a_revoked_client_is_told_so_wherever_its_node_runs(site, has_moved):
     await_link(site.first, "a", "b")
     revoked = credential_of(site, node="a")
@@ -109,7 +109,7 @@ def test_a_revoked_client_is_told_so_wherever_its_node_runs(site, has_moved):
     if has_moved:
         site.lose(A)
     eventually(lambda: site.report("a"))
-    with pytest.raises(EntlinkError) as raised, Client(revoked, timeout_s=5):
+    with pytest.raises(EntlinkError) as raised, Client(revoked, timeout_s=PATIENCE_S):
         pass
     assert raised.type is Denied
 
@@ -179,7 +179,7 @@ def test_a_repeat_tells_the_node_what_the_first_run_could_not(site, monkeypatch,
     leaked, _ = credential_of(site), cut_off_from_etcd(site, B)
     site.lapse(B)
     with monkeypatch.context() as patch:
-        patch.setattr(revocation, "tell", lambda *_: signal.raise_signal(signal.SIGINT))
+        patch.setattr(revocation, "tell", Mock(side_effect=KeyboardInterrupt))
         assert command(site.first, "app", *words) == 128 + signal.SIGINT
     assert not is_denied(leaked)
     assert command(site.first, "app", *words) == 0

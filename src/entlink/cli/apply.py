@@ -71,3 +71,5 @@ def _differences(before: Network, after: Network) -> Iterator[str]:
         yield f"- link {name}; its open orders fail"
     for name in sorted(before.nodes.keys() - after.nodes.keys()):
         yield f"- node {name}, with its secrets and credentials"
+    for app in sorted(before.applications - after.applications):
+        yield f"- application {app}, which no other node has"

@@ -32,6 +32,8 @@ REACH_WITHIN_S, LOOK_FOR_S = 0.25, 1.0
 _MAX_WELCOME_BYTES = 2048
 _CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = KNOCK_EVERY_S, 0.005, 5.0
 
+_decode_first = msgspec.json.Decoder(wire.Welcome | wire.Error).decode
+
 
 class _Street:
     """Paces one event loop's knocks for the nodes that run on one host.
@@ -68,6 +70,8 @@ class _Door:
         self._resolver = dialling.BackgroundResolver(host, port)
         self._turn = asyncio.Lock()
         self.found = NO_INCARNATION
+        self.is_denial = False
+        """Whether the node that was found has denied the token."""
         self.was_tried = asyncio.Event()
         self._unreached: asyncio.TimerHandle | None = None
         self._due_s = 0.0
@@ -123,8 +127,11 @@ class _Door:
             hello = wire.Hello(wire.VERSION, who.app, who.token, client, False, now=now_ns())
             line.write(msgspec.json.encode(hello) + b"\n")
             await line.serve(read)
-        welcome = msgspec.json.decode(answer.partition(b"\n")[0], type=wire.Welcome)
-        return welcome.incarnation if welcome.node == who.node else NO_INCARNATION
+        first = _decode_first(answer.partition(b"\n")[0])
+        self.is_denial = isinstance(first, wire.Error)
+        if isinstance(first, wire.Error):
+            return NO_INCARNATION if first.incarnation is None else first.incarnation
+        return first.incarnation if first.node == who.node else NO_INCARNATION
 
 
 _streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, int], _Street]()
@@ -191,6 +198,8 @@ class Lookout:
             try:
                 done, _ = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
                 done.pop().result()
+                if max(doors, key=lambda each: each.found).is_denial:
+                    await asyncio.sleep(LOOK_FOR_S)  # It may be a replaced process with old files.
             finally:
                 for wait, door in zip(waits, doors, strict=True):
                     wait.cancel()

@@ -131,7 +131,8 @@ class Clients(metaclass=Slotted):
         elif hello.version != VERSION:
             connection.reject(Error("version", f"this node speaks version {VERSION}"))
         elif not self._admits(hello.app, digest := sha256(hello.token.encode()).digest()):
-            connection.reject(Error("denied", "wrong application or token for this node"))
+            why = "wrong application or token for this node"
+            connection.reject(Error("denied", why, incarnation=self.config.incarnation))
         elif (other := self.find(hello.app, hello.client)) and hello.now < other.greeted_at:
             connection.reject(_REPLACED)  # This `hello` was delayed.
         elif not self._has_seat(hello):

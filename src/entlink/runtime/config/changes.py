@@ -21,6 +21,7 @@ from entlink.model.processor import ProcessorSettings
 from entlink.runtime import setup
 from entlink.runtime.config import (
     addresses,
+    departures,
     files,
     hosts_keys,
     incarnations,
@@ -92,10 +93,11 @@ def match_links(
 ) -> list[str] | None:
     """Make these the network's links, and their ends its nodes, if `approve(before, after)`.
 
-    A new node gets the applications that all others have.
+    A new node gets the applications that all others have, and one that returns its own too.
     """
     with files.locked(layout.directory):
         before, network = _latest(layout), load_network(layout)
+        departed = departures.load(layout)
     new = {}
     for ends, calibration in links.items():
         if known := network.links.get(link_name(*ends)):
@@ -108,8 +110,10 @@ def match_links(
     for node in network.nodes.keys() - {end for ends in links for end in ends}:
         del network.nodes[node]
     common = set.intersection(*({*node.applications} for node in before.nodes.values()))
+    added = network.nodes.keys() - before.nodes.keys()
     for app in sorted(common - {OPERATOR}):
-        topology.add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
+        topology.add_application(network, app, added, None)
+    departed.bring_back(network, added)
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
@@ -117,6 +121,7 @@ def match_links(
         before.incarnations = network.incarnations = present.incarnations  # after an edit by hand
         if present != before:
             raise NetworkError("another edit has changed the network meanwhile: run this again")
+        departures.note(layout, before, network)
         return _save(layout, network, edit)
 
 
@@ -222,6 +227,7 @@ def remove_node(layout: Layout, node: str) -> list[str]:
         for link in links_at(node, network.links):
             topology.remove_link(network, link)
         del network.nodes[node]
+        departures.forget_node(layout, node)
         return _save(layout, network, edit)
 
 
@@ -230,7 +236,11 @@ def add_application(
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
     with _editing(layout) as (network, edit):
+        is_new = app not in network.applications
         topology.add_application(network, app, nodes or network.nodes, weight)
+        if is_new:
+            network.limits.pop(app, None)  # 0.6.0 kept those of one that had left with its node.
+            departures.forget_application(layout, app)
         return _save(layout, network, edit)
 
 
@@ -269,6 +279,8 @@ def remove_application(
             had = network.node(node).applications.pop(app, None)
             if not had and node not in former:
                 raise NetworkError(f"{node} has no application {app!r}")
+        if app not in network.applications:
+            departures.forget_application(layout, app)
         return _save(layout, network, edit)
 
 
@@ -467,7 +479,7 @@ def _save(
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     before, changed = peek_network(layout), [*edit.left.changed]
     if network.limits:  # They end with their application, so a namesake begins without any.
-        lasting = before.applications & network.applications
+        lasting = network.applications
         network.limits = {app: at for app, at in network.limits.items() if app in lasting}
     check_network(network, before)
     incarnations.note_founders(network, before)

@@ -81,6 +81,11 @@ class Layout:
         """In a first folder from a backup: the parts whose secrets have changed since."""
         return self.directory / "outdated.json"
 
+    @property
+    def departures(self) -> Path:
+        """In the first folder: the applications of the nodes that `apply` has removed."""
+        return self.directory / "departures.json"
+
     def version(self, number: int) -> Path:
         """A version of the network file, as it was in etcd."""
         return self.directory / "versions" / f"{number:010}.json"

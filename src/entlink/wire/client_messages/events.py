@@ -56,6 +56,8 @@ class Error(BaseEvent):
     ref: int | None = None
     limit: Limit | None = None
     """With `over_limit`, it names the one that a program would pass."""
+    incarnation: int | None = None
+    """With a `denied` for a wrong token, it is that of the node's `welcome`."""
 
 
 class Acknowledged(BaseEvent):
