@@ -1134,3 +1134,9 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Provisional sensors of two groups blocked each other](provisional-sensors-block-each-other.md)
 - [A waiting sensor refused groups for good](waiting-sensor-refuses-groups-for-good.md)
 - [A group's unused set costs a standing order all its periods (open)](groups-unused-set-starves-standing-order.md)
+- [A revocation was only a message, which nobody confirmed](revocation-was-only-a-message.md)
+- [A first folder from a backup brought a leaked token back, or could make no edit](first-folder-from-a-backup.md)
+- [A revoked client called its moved node unreachable](denial-at-a-standby-was-no-answer.md)
+- [A removed node's applications were lost, and their limits stayed](applications-and-their-removed-node.md)
+- [`export --all` left out a host that an edit by hand had emptied](export-all-misses-an-emptied-host.md)
+- [`rotate retire` shut out a running host that had lost only etcd](retire-overlooks-a-host-without-etcd.md)

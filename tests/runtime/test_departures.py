@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.runtime.config import changes
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.setup import create_network
@@ -47,6 +48,16 @@ def test_limits_end_with_their_applications_last_node(layout):
     assert load_network(layout).limits.keys() == {"key"}
     changes.add_application(layout, "lab")
     assert load_network(layout).limits.keys() == {"key"}
+
+
+def test_a_new_nodes_applications_have_higher_ids_than_its_namesakes(layout):
+    for _ in range(20):
+        changes.remove_application(layout, "lab")
+        changes.add_application(layout, "lab", "c")
+    former = load_keyring(layout, "c").application_ids["lab"]
+    changes.remove_node(layout, "c")
+    changes.add_links(layout, {("b", "c"): FAST})
+    assert min(load_keyring(layout, "c").application_ids.values()) > former
 
 
 def test_an_export_to_all_includes_a_host_that_an_edit_by_hand_has_emptied(tmp_path):

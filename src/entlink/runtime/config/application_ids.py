@@ -41,8 +41,8 @@ class ApplicationIds(NamedTuple):
     """An application that the node lacks has been removed, if its ID is no higher."""
 
 
-def new_id(keyrings: Iterable[Keyring], random_bytes: Callable[[int], bytes]) -> int:
-    last = max([ABOVE_GENERATIONS, *(each.last_application_id for each in keyrings)])
+def new_id(keyrings: Iterable[Keyring], random_bytes: Callable[[int], bytes], above: int) -> int:
+    last = max([ABOVE_GENERATIONS, above, *(each.last_application_id for each in keyrings)])
     return last + 1 + int.from_bytes(random_bytes(_STEP_BYTES))
 
 

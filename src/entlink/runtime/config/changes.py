@@ -512,7 +512,8 @@ def _save_secrets(
         root = hosts_keys.read_keys(layout)[0]
         for key, *_ in recorders.recorder_keys(network, network.parts):
             given[key] = recorders.first_secret(key, root)
-    vault = issue_secrets(network, os.urandom, old, renewed, given, parts)
+    ids_above = departures.load(layout).last_application_id
+    vault = issue_secrets(network, os.urandom, old, renewed, given, parts, ids_above)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)

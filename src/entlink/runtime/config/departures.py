@@ -1,11 +1,15 @@
-"""The applications of the nodes that `apply` has removed, so that the earlier file undoes that.
+"""What the first folder keeps of removed nodes.
 
+It has the applications of those that `apply` has removed, so that the earlier file undoes that.
 The caller holds the first folder's lock.
 """
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from entlink.runtime.config import files
+from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import ApplicationEntry, LimitsEntry, Network
 from entlink.system.paths import exists
@@ -17,6 +21,8 @@ class Departures(files.Versioned):
     nodes: dict[str, dict[str, ApplicationEntry]] = {}  # noqa: RUF012 (msgspec copies defaults)
     """The latest comes last."""
     limits: dict[str, LimitsEntry] = {}  # noqa: RUF012
+    last_application_id: int = 0
+    """Their neighbours still have their IDs, which a new node of the same name must top."""
 
     def bring_back(self, network: Network, nodes: Iterable[str]) -> None:
         """An application that has stayed at other nodes keeps the limits that it has now."""
@@ -38,7 +44,14 @@ def note(layout: Layout, before: Network, after: Network) -> None:
         nodes = dict([*earlier, *left.items()][-_NODES_KEPT:])
         present = before.applications
         limits = {app: at for app, at in known.limits.items() if app not in present}
-        _save(layout, Departures(nodes, limits | before.limits))
+        _save(layout, replace(known, nodes=nodes, limits=limits | before.limits))
+
+
+def note_ids(layout: Layout, keyrings: Iterable[Keyring]) -> None:
+    """Call before these secrets are deleted."""
+    last = max((each.last_application_id for each in keyrings), default=0)
+    if last and last > (known := load(layout)).last_application_id:
+        _save(layout, replace(known, last_application_id=last))
 
 
 def forget_node(layout: Layout, node: str) -> None:

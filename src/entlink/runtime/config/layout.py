@@ -83,7 +83,7 @@ class Layout:
 
     @property
     def departures(self) -> Path:
-        """In the first folder: the applications of the nodes that `apply` has removed."""
+        """In the first folder: what it keeps of removed nodes."""
         return self.directory / "departures.json"
 
     def version(self, number: int) -> Path:

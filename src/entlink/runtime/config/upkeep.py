@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from entlink.model.names import ends_of, links_at
-from entlink.runtime.config import application_ids, files, incarnations
+from entlink.runtime.config import application_ids, departures, files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import (
     Identity,
@@ -99,6 +99,7 @@ def purge(
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in gone for state in HOLDS)
+    departures.note_ids(layout, readable_keyrings(layout, gone).values())
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(gone, key=is_node)))
     files.remove(filter(files.is_abandoned, layout.drafts() if parts is None else ()))

@@ -93,6 +93,7 @@ def issue_secrets(
     renewed: Container[tuple[str, str]] = (),
     given: Mapping[str, bytes] | None = None,
     parts: Container[str] | None = None,
+    ids_above: int = 0,
 ) -> Vault:
     """Exactly the secrets that these parts, or all, need: those of `old`, and new ones.
 
@@ -118,7 +119,7 @@ def issue_secrets(
         elif kept := had[part := end if end in keyrings else other].shared.get(key):
             keyrings[part].shared[key] = kept
 
-    new_id = application_ids.new_id(old.values(), random_bytes) if old else 0
+    new_id = application_ids.new_id(old.values(), random_bytes, ids_above) if old else 0
     for name in counted("Issuing secrets", vault.tokens):
         node, keyring, ids = network.nodes[name], keyrings[name], had[name].application_ids
         for app in node.applications:
