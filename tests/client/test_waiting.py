@@ -127,3 +127,13 @@ def test_the_command_gives_up_only_at_the_deadline(cluster, capfd):
 def test_mistakes_are_named_before_any_wait(cluster, wrong):
     with connect(cluster, "a", "alice") as alice, pytest.raises(entlink.InvalidRequest):
         alice.create_keep("b", "bob", **TERMS | wrong)
+
+
+def test_a_cancel_by_its_id_ends_a_call_that_waits(cluster):
+    with connect(cluster, "a", "alice") as alice, ThreadPoolExecutor() as pool:
+        call = pool.submit(alice.create_measure, "b", "bob", id="called-off", **TERMS)
+        eventually(lambda: alice._patience._lines)
+        assert alice.cancel("called-off") is None
+        with pytest.raises(entlink.Unanswered, match="cancelled"):
+            call.result()
+        assert not alice._patience._lines

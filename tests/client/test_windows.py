@@ -45,6 +45,9 @@ def test_windows_are_reserved_found_and_cancelled(alice):
     assert left == entlink.Window("b/alice/noon", "a", 10, 2, NOON, NOON + HOUR, None)
     assert alice.windows() == [other, left, right]
     assert alice.windows("noon") == [left, right]
+    assert (
+        alice.quote("a", entlink.Terms("keep", 1, 0.7, 900), window=left).reason == "window_closed"
+    )
     assert alice.windows(right) == alice.windows(peer="c") == [right]
     assert alice.windows("none") == alice.cancel_window("none") == []
     assert [each.ended for each in alice.cancel_window("noon")] == ["cancelled"] * 2

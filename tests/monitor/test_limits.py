@@ -1,8 +1,10 @@
 """`entlink cancel` and `entlink app limit`, against real processes."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from entlink import Client, Refused
+from entlink import Client, Refused, Unanswered
 from entlink.runtime.config.network_file import load_network
 from tests.monitor.test_commands import PATIENT, run  # noqa: F401
 from tests.support.monitor import eventually
@@ -95,3 +97,19 @@ def test_limits_outlast_a_new_weight_but_not_their_application(cluster, command)
 def test_wrong_limits_are_named(command, words, named):
     status, said = command("app", "limit", *words)
     assert status == 2 and named in said
+
+
+def test_a_cancel_stops_an_order_that_waits_for_its_link(alice, command):
+    assert command("drain", "a:b")[0] == 0
+    with pytest.raises(Refused):
+        alice.create_measure("b", "bob", pairs=1, id="once", **PATIENT)
+    assert command("cancel", "a/alice/once")[0] == 0
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(
+            alice.create_measure, "b", "bob", pairs=1, id="job", wait=True, **PATIENT
+        )
+        eventually(lambda: alice.look_up("job").waits)
+        assert command("cancel", "a/alice/job")[0] == 0
+        assert command("drain", "a:b", "--undo")[0] == 0
+        with pytest.raises(Unanswered, match="cancelled"):
+            call.result()

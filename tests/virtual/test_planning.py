@@ -150,3 +150,16 @@ def test_no_step_multiplies_windows_by_orders():
     assert usual["epoch"] < 900 * 300
     for step, calls in tenfold.items():
         assert calls < 1.5 * max(usual[step], 0) + 900 * 5, step
+
+
+def test_an_order_that_has_lost_its_place_takes_no_qubits_of_a_later_window():
+    cluster = network()
+    away = cluster.app("a", "key").order("b", Terms("keep", 12, 0.5, 90_000, True, 60_000))
+    cluster.run(0.01)
+    cluster.app("b", "key").kill()
+    cluster.run(1)
+    assert away.chance and Desk(cluster).reserve("w", 10, 12, 0, 20).windows
+    cluster.app("b", "key").revive()
+    cluster.run(5)
+    own = cluster.app("a").order("b", Terms("keep", 12, 0.5, 2000, True, 100), window="w")
+    assert run_to_end(cluster, own, away, within_s=90) == ["fulfilled"] * 2

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from entlink.client import patience
 from entlink.client.errors import GroupFailed, Refused, Unanswered
+from entlink.client.groups import rounds
 from entlink.client.groups.handing import Group
 from entlink.client.order import ClientOrder
 from entlink.client.patience import Patience, Waiter
@@ -259,3 +260,14 @@ def test_a_group_stops_booking_and_says_so_once_a_leg_is_cancelled(seed, which):
     cluster.run(2.5)
     is_lucky = isinstance(group.result, Group)  # The rounds that it had booked run on.
     assert is_lucky or (group.result and group.result.reason == "cancelled")
+
+
+def test_a_refused_group_takes_no_more_work_for_a_later_deadline(monkeypatch):
+    sizes, works = [], rounds.chance_of
+    monkeypatch.setattr(
+        rounds, "chance_of", lambda *args: sizes.append(len(args[0])) or works(*args)
+    )
+    cluster, peers = star(2, seed=1)
+    terms = replace(group_terms(4, 600_000, 0.9), min_fidelity=0.999)
+    assert run_group(cluster, peers, terms).reason == "fidelity_unreachable"
+    assert max(sizes) <= rounds.MAX_ROUNDS + 1

@@ -1,6 +1,8 @@
 """Cancel any application's order, as the operator. Either of its nodes will do.
 
-Exit status: 0 if the order can no longer be fulfilled; 1 if it has been, or may have been, or if
+An order that waits for room is stopped at its next try, which can take 5 s.
+
+Exit status: 0 if the order can no longer be fulfilled; 1 if it has been or may be, or if
 nobody that answered knows it.
 """
 
@@ -10,6 +12,9 @@ import asyncio
 from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
+from entlink.client.patience import LONGEST_PAUSE_NS
+from entlink.model.names import origin_of
+from entlink.model.time import SECOND
 from entlink.monitor.probe import NoAnswer, NodeProbe, ask
 from entlink.monitor.story import Explanation, investigate
 from entlink.monitor.wording import tell
@@ -17,6 +22,7 @@ from entlink.runtime.config.layout import Layout
 
 _OPEN = "running", "undecided"
 _LOOKS, _LOOK_AGAIN_S = 20, 0.05
+_LOOKS_FOR_A_TRY = _LOOKS + round(LONGEST_PAUSE_NS / SECOND / _LOOK_AGAIN_S)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,10 +33,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     story = asyncio.run(_cancel(layout_of(args), args.order, args.timeout))
     print(tell(story))
+    if _waits(story):
+        print(
+            "\nIts application may try it again. The node refuses that, unless it restarts first."
+        )
+        return 1
     if story.outcome not in _OPEN:
         return int(story.outcome not in ("failed", "refused"))
     print("\nBoth nodes have stopped it. Its outcome follows from its holder's verdict.")
     return int(_may_be_complete(story))
+
+
+def _waits(story: Explanation) -> bool:
+    return any(end.status and end.status.waits for end in story.ends)
 
 
 def _may_be_complete(story: Explanation) -> bool:
@@ -46,6 +61,12 @@ async def _cancel(layout: Layout, order: str, timeout_s: float) -> Explanation:
         return await probe.ask(lambda client: client.cancel(order))
 
     story = await investigate(layout, order, timeout_s)
+    if story.outcome == "unknown" or _waits(story):  # A call can also wait before its first try.
+        await ask(layout, origin_of(order), cancel, timeout_s)
+        for _ in range(_LOOKS_FOR_A_TRY):
+            if not _waits(story := await investigate(layout, order, timeout_s)):
+                break
+            await asyncio.sleep(_LOOK_AGAIN_S)
     if story.outcome not in _OPEN:
         return story
     node = next(end.node for end in story.ends if end.status and end.status.terms)

@@ -8,6 +8,7 @@ from typing import Any, Concatenate, ParamSpec, Self
 from entlink.client.calls import groups, orders, past, qubits, questions, voids, windows
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import AsyncProgram
+from entlink.client.codec import call_plainly
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
@@ -47,7 +48,7 @@ def _method(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
     @functools.wraps(call)
     async def method(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return await self._run(call(self, *args, **kwargs))
+        return await self._run(call_plainly(call, self, args, kwargs))
 
     return method
 
@@ -57,7 +58,7 @@ def _order_method(
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, AsyncOrder[B]]]:
     @functools.wraps(call)
     async def method(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncOrder[B]:
-        return AsyncOrder(await self._run(call(self, *args, **kwargs)), self)
+        return AsyncOrder(await self._run(call_plainly(call, self, args, kwargs)), self)
 
     return method
 

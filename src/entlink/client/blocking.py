@@ -19,6 +19,7 @@ from weakref import WeakSet
 from entlink.client.calls import groups, orders, past, qubits, questions, voids, windows
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
+from entlink.client.codec import call_plainly
 from entlink.client.connection import LINGER_S, Connection
 from entlink.client.conversation import logger
 from entlink.client.credential import CredentialSource
@@ -84,7 +85,7 @@ def _method(
     def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
         run = self._run if call in _LISTENING else self._ask
         named = {name: _drawn(value) for name, value in kwargs.items()}
-        return run(call(self, *map(_drawn, args), **named))
+        return run(call_plainly(call, self, [*map(_drawn, args)], named))
 
     return method
 
@@ -101,7 +102,7 @@ def _order_method(
     @functools.wraps(call)
     def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> BlockingOrder[B]:
         run = self._run if call in _LISTENING else self._ask
-        return BlockingOrder(run(call(self, *args, **kwargs)), self)
+        return BlockingOrder(run(call_plainly(call, self, args, kwargs)), self)
 
     return method
 

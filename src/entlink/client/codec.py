@@ -1,6 +1,8 @@
 """The client's side of the line format, with the checks that spare the node a bad request."""
 
 import re
+from collections.abc import Callable, Mapping, Sequence
+from enum import Enum
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -12,6 +14,7 @@ from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
 
 R = TypeVar("R", bound=wire.Request)
+T = TypeVar("T")
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
 _MAX_CHECKED_TERMS = 256
@@ -22,15 +25,40 @@ _FORMS = {
     ORDER_ID_PATTERN: _ID_FORM,
     CLIENT_PATTERN: _ID_FORM,
 }
+_PLAIN = frozenset([str, int, float, bool, type(None)])
 
 
-def _plain_number(value: Any) -> Any:
-    if hasattr(value, "item"):  # a NumPy scalar
+def plain(value: Any) -> Any:
+    """A caller's text or number as Python's own type. Any other value is returned as it is.
+
+    An enum is formatted by its name, and NumPy's integers overflow when turned into nanoseconds.
+    """
+    if type(value) in _PLAIN:
+        return value
+    if isinstance(value, Enum):
+        return plain(value.value)
+    if getattr(value, "shape", None) == () and hasattr(value, "item"):  # a NumPy scalar
         return value.item()
-    raise TypeError(f"a {type(value).__name__} cannot be part of a request")
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, int | float):
+        return int(value) if isinstance(value, int) else float(value)
+    return value
 
 
-encode = msgspec.json.Encoder(enc_hook=_plain_number).encode
+def call_plainly(
+    call: Callable[..., T], client: object, args: Sequence[Any], kwargs: Mapping[str, Any]
+) -> T:
+    return call(client, *map(plain, args), **{name: plain(v) for name, v in kwargs.items()})
+
+
+def _encodable(value: Any) -> Any:
+    if type(simple := plain(value)) not in _PLAIN:
+        raise TypeError(f"a {type(value).__name__} cannot be part of a request")
+    return simple
+
+
+encode = msgspec.json.Encoder(enc_hook=_encodable).encode
 _is_name, _is_order_id = re.compile(NAME_PATTERN).match, re.compile(ORDER_ID_PATTERN).match
 decode_request = msgspec.json.Decoder(wire.Request).decode
 _checked_terms: dict[bytes, Terms] = {}
@@ -47,7 +75,7 @@ def _in_words(error: Exception) -> str:
 def check(request: R) -> R:
     """Apply the node's own rules to what a caller gave: the node would drop the connection.
 
-    Returns the request as the node will read it, with plain numbers in place of NumPy's.
+    Returns the request as the node will read it, with plain texts and numbers. Use only that.
     """
     try:
         line = encode(request)
@@ -56,21 +84,21 @@ def check(request: R) -> R:
         raise InvalidRequest(_in_words(error)) from None
     if len(line) > _MAX_LINE_BYTES:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
-    if isinstance(request, (wire.Order, wire.GetQuote)):
-        terms = request.terms
+    if isinstance(as_read, (wire.Order, wire.GetQuote)):
+        terms = as_read.terms
         if objection := terms.objection:
             raise InvalidRequest(objection)
         if terms.mode == "measure" and (terms.together or terms.hold_ms):
             raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
-    elif isinstance(request, wire.Accept):
-        for sender in request.senders:
+    elif isinstance(as_read, wire.Accept):
+        for sender in as_read.senders:
             _, _, id_start = sender.partition("/")[2].partition("/")
             if "/" in id_start or "*" in id_start or not ("/" in sender or "*" in sender):
                 raise InvalidRequest(
                     f"{sender!r} can match no sender: write node/application or */name"
                 )
-    bases = getattr(request, "bases", wire.DEFAULT_BASES)
-    if bases is not wire.DEFAULT_BASES and not can_be_drawn(bases):
+    bases = getattr(as_read, "bases", wire.DEFAULT_BASES)
+    if bases != wire.DEFAULT_BASES and not can_be_drawn(bases):
         raise InvalidRequest("each basis needs a positive, finite weight")
     return as_read
 
@@ -81,6 +109,7 @@ def check_order(order: wire.Order) -> wire.Order:
         is_usual = (
             order.bases is wire.DEFAULT_BASES
             and type(order.now) is type(order.submitted) is int
+            and type(order.peer) is type(order.receiver) is type(order.id) is str
             and order.submitted >= 0
             and order.window == ""
             and _is_name(order.peer)

@@ -47,6 +47,12 @@ class Waiter:
     called: int
     id: str | None = None
     window: str = ""
+    is_cancelled: bool = False
+
+    def ensure_wanted(self, session: Session) -> None:
+        session.ensure_open()
+        if self.is_cancelled and self.id is not None:
+            raise Unanswered(session.name_of(self.id), Reason.CANCELLED)
 
     @property
     def last_try_at(self) -> int:
@@ -107,6 +113,8 @@ class Patience:
                         raise
                     name, retry_ms, line.refusal = silence.order, 0.0, _CUT_OFF
                 except Refused as refusal:
+                    if refusal.reason is Reason.CANCELLED:  # It says nothing of an earlier order.
+                        raise Unanswered(refusal.order, Reason.CANCELLED) from None
                     name, retry_ms = refusal.order, refusal.quote.retry_after_ms
                     if refusal.reason is Reason.OVER_RECEIVER_LIMIT:
                         retry_ms = _RECEIVERS_RETRY_MS
@@ -130,6 +138,15 @@ class Patience:
         finally:
             self.leave(waiter)
 
+    def cancel(self, session: Session, name: str) -> bool:
+        """End the calls that wait to place the order of this name. Returns whether any did."""
+        waiters = (waiter for line in self._lines.values() for waiter in line.waiters)
+        found = [each for each in waiters if each.id and session.name_of(each.id) == name]
+        for waiter in found:
+            waiter.is_cancelled = True
+            self._wake(waiter)
+        return bool(found)
+
     def leave(self, waiter: Waiter) -> None:
         """This can follow itself, also if an interrupt has broken it off."""
         if line := self._lines.get(key := (waiter.receivers, waiter.terms, waiter.window)):
@@ -144,7 +161,7 @@ class Patience:
     def _await_turn(self, session: Session, line: _Line, waiter: Waiter, last: str) -> Tries[bool]:
         """Returns whether it came in time. `last` names the try that was refused, if any was."""
         while True:
-            session.ensure_open()
+            waiter.ensure_wanted(session)
             if (now := self._clock()) >= (until := waiter.last_try_at):
                 return False
             if next(iter(line.waiters)) is waiter:
@@ -166,5 +183,5 @@ class Patience:
 
     def _sleep(self, session: Session, waiter: Waiter, until: int) -> Tries[None]:
         while self._clock() < until:
-            session.ensure_open()
+            waiter.ensure_wanted(session)
             yield waiter, until

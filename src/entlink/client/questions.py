@@ -38,8 +38,7 @@ class Questions:
     ) -> int:
         if len(self._waiting) - len(self._aside) >= MAX_QUESTIONS and not is_aside:
             raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
-        question = kind(now=now, ref=self._out.next_ref(), **fields)
-        check(question)
+        question = check(kind(now=now, ref=self._out.next_ref(), **fields))
         self._waiting[question.ref] = question
         if is_aside:
             self._aside.add(question.ref)

@@ -11,6 +11,7 @@ from typing import Generic, TypeVar, cast
 from msgspec.structs import replace
 
 from entlink.client.blocks import Block
+from entlink.client.codec import plain
 from entlink.client.errors import ClientClosed
 from entlink.client.events import Outcome
 from entlink.client.live_order import live
@@ -175,7 +176,7 @@ class BaseOrder(Generic[B]):
 
     def acknowledge(self, through: int | None = None) -> None:
         """The pairs before position `through` (by default, all so far) are safely saved."""
-        self._act(lambda: self._reader.acknowledge(through))
+        self._act(lambda: self._reader.acknowledge(plain(through)))
 
     def cancel(self) -> None:
         """The outcome follows as usual: `cancelled`, unless it was too late for that."""

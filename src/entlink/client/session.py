@@ -74,12 +74,14 @@ class Session(Conversation):
         new_id: bool = False,
         unique_id: bool = False,
         window: str = "",
+        called: int | None = None,
     ) -> LiveOrder:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
 
         Without an `id`, a short stored order gets a ticket's, and need wait for no disk.
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
         Say `new_id` if the `id` is one that this client has made up, and it has never used it.
+        A try of a call that waits gives the time at which that was `called`.
         """
         self.ensure_open()
         submitted = now if submitted is None else min(submitted, now)
@@ -94,9 +96,11 @@ class Session(Conversation):
             new_id=new_id or id is None,
             unique_id=bool(unique_id),
             window=window,
+            called=None if id is None else called,
             now=now,
         )
         request = check_order(request)
+        peer, receiver, terms, id = request.peer, request.receiver, request.terms, id and request.id
         if id is not None:
             self._ensure_unused(self._own_prefix + id)
         if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):

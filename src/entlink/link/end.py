@@ -210,8 +210,7 @@ class End(metaclass=Slotted):
             self.qubits.lose_all(now)
         if config.calibration != old.calibration:
             self.role.new_calibration(old.calibration)
-        is_reset = parties.parts != old.parties.parts or self._sessions[0] != self.peer.session
-        if config.calibration != old.calibration or is_reset:
+        if config != old or self._sessions[0] != self.peer.session:
             self.follow_sessions(now)
         self.drain.hear(config.drains, now)
 
@@ -274,12 +273,16 @@ class End(metaclass=Slotted):
         return min(alarms.values(), default=NEVER)
 
     def follow_sessions(self, now: int) -> None:
-        """Any new session ends the epoch, as a herald or a command may have gone with the old."""
+        """Any new session ends the epoch, as a herald or a command may have gone with the old.
+
+        Nothing else may end it here, since only a new session makes the lead open another.
+        """
         old_peer, old_station, old_device = self._sessions
         self.hardware.update_generation()
         to_peer, to_station, to_device = self.channels
         self._sessions = to_peer.session, to_station.agreed, to_device.agreed
-        self.grants.end_epoch()
+        if self._sessions != (old_peer, old_station, old_device):
+            self.grants.end_epoch()
         if old_peer != to_peer.session:
             for order in self.book.open.values():
                 order.inflate()

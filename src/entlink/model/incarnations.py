@@ -43,11 +43,6 @@ class LinkParties(Struct, frozen=True):
     """Whether this process is the only one that this end has had since the link was made."""
 
     @property
-    def parts(self) -> tuple[Incarnation, ...]:
-        """Only a change of these ends a session. Without that, no new epoch would begin."""
-        return self.own, self.peer, self.station, self.device
-
-    @property
     def with_peer(self) -> Parties:
         return Parties(self.own, self.peer)
 

@@ -46,8 +46,8 @@ NodeState = Literal[
     "other_release", "down",
 ]  # fmt: skip
 LinkCondition = Literal[
-    "idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "noisy", "dark",
-    "catching_up", "other_release", "down",
+    "idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "failing", "noisy",
+    "dark", "catching_up", "other_release", "down",
 ]  # fmt: skip
 Health = Literal["ok", "maintenance", "degraded", "down"]
 Number = TypeVar("Number", int, float)
@@ -327,6 +327,8 @@ def _link_state(
             return "draining", f"{report.peer} refuses new orders"
     decisive = next(iter(states.values()))
     for node, report in ends.items():
+        if decisive in SERVING and report and report.fails_all:
+            return "failing", f"it admits orders from {node}, and makes no pairs for them"
         if decisive in SERVING and report and (cause := report.refuses_all_for):
             why = meaning(Reason.OVERLOADED, cause)
             return "refusing", f"it has lately admitted no order from {node}, as {why}"

@@ -7,6 +7,7 @@ from entlink.client import events
 from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.calls.absence import Absence
 from entlink.client.calls.given_up import GivenUpQubits
+from entlink.client.codec import plain
 from entlink.client.connection import Connection
 from entlink.client.conversation import logger
 from entlink.client.credential import Credential, CredentialSource
@@ -35,7 +36,7 @@ class BaseClient(ABC):
         on_event: Callable[[events.Event], object] | None,
     ) -> None:
         """`timeout_s` bounds connecting and each question. `on_event` sees every report."""
-        self.timeout_s = timeout_s
+        self.timeout_s: float = plain(timeout_s)
         self._source = credential
         self._on_event = on_event
         self._session: Session | None = None

@@ -178,7 +178,7 @@ def create(
     window = id_of(window) if window else ""
     call = client, peer, receiver, bases, id, unique_id, auto_ack, window
     if not wait and start_ns is None:
-        return _place(*call, None, terms, None)
+        return _place(*call, None, None, terms, None)
     called = now_ns()
     if start_ns is not None:
         terms, called = _starting_at(start_ns, terms, called)
@@ -187,7 +187,8 @@ def create(
             "-" if id is None else id, peer, receiver, terms, called, window=window, now=called
         )
     ).terms
-    attempt = partial(_place, *call, partial(_is_same_call, peer, receiver, terms, wait))
+    is_same_call = partial(_is_same_call, peer, receiver, terms, wait)
+    attempt = partial(_place, *call, is_same_call, called if wait else None)
     if not wait:
         return attempt(terms, called)
     waiter = Waiter(((peer, receiver),), terms, called, id, window)
@@ -224,6 +225,7 @@ def _once_welcome(
             why = quote if quote.reason else why
             if (yield from status_of(client, name, None, 0, by=by)).opened:
                 why = Quote(1.0)  # An earlier client has placed it.
+    waiter.ensure_wanted(session)
     if why.reason:
         raise Refused(name, why)
     if submitted + _STALE_NS < (now := now_ns()) < by:
@@ -241,6 +243,7 @@ def _place(
     auto_ack: bool,
     window: str,
     is_same_call: Callable[[wire.Status], bool] | None,
+    called: int | None,
     terms: Terms,
     submitted: int | None,
 ) -> Steps[Reader[Any]]:
@@ -258,6 +261,7 @@ def _place(
         may_repeat=id is not None,
         unique_id=unique_id,
         window=window,
+        called=called,
     )
     try:
         reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)

@@ -4,7 +4,8 @@ from functools import partial
 from typing import Any, Literal, NamedTuple
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.waiting import answer_to, ask, patiently
+from entlink.client.calls.waiting import answer_to, ask, patiently, peers
+from entlink.client.calls.windows import Window, id_of
 from entlink.client.reader import BaseOrder, Steps
 from entlink.model.orders import Quote, Terms
 from entlink.model.time import NEVER
@@ -20,9 +21,11 @@ class NotFound(NamedTuple):
     """The links to these neighbours surely had no such order. It says nothing of any other."""
 
 
-def quote(client: BaseClient, /, peer: str, terms: Terms, *, window: str = "") -> Steps[Quote]:
-    """What the link would answer now, within the `window` of that ID. Nothing is placed."""
-    about = {"peer": peer, "terms": terms, "window": window}
+def quote(
+    client: BaseClient, /, peer: str, terms: Terms, *, window: Window | str | None = None
+) -> Steps[Quote]:
+    """What the link would answer now, within any `window`. Nothing is placed."""
+    about = {"peer": peer, "terms": terms, "window": id_of(window)}
     return (yield from ask(client, wire.GetQuote, wire.Quoted, **about)).quote
 
 
@@ -52,27 +55,20 @@ def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wi
     return found
 
 
-def peers(client: BaseClient, peer: str | None) -> Steps[list[str]]:
-    """This one, or else all, with those of removed links that have orders or windows left."""
-    if peer:
-        return [peer]
-    listed = yield from ask(client, wire.GetLinks, wire.Links)
-    return [*(link.peer for link in listed.links), *listed.removed]
-
-
 def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[NotFound | None]:
-    """Cancel an order by its name or ID, whichever client holds it.
+    """Cancel an order by its name or ID, whichever client holds it or waits to place it.
 
     Nothing happens if it has ended. An ID of this application that is unknown gives `NotFound`.
     Raises `NodeBusy` if the other node cannot record the cancel.
     """
     session, (name, peer, opened) = client.session, _identify(client, order)
+    has_waited = not opened and client._patience.cancel(session, name)
     if (held := session.open_order(name)) and held.holding and opened in (0, held.opened):
         session.cancel(held, now_ns())
     if not (held or opened):
         peer = None  # It would confine the cancel to a link that the name may have left.
     ok = yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=peer, opened=opened)
-    return NotFound(name, ok.asked) if ok.unknown else None
+    return NotFound(name, ok.asked) if ok.unknown and not has_waited else None
 
 
 def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:

@@ -54,6 +54,14 @@ def patiently(client: BaseClient, question: Callable[[], Steps[T]]) -> Steps[T]:
     return (yield from question())
 
 
+def peers(client: BaseClient, peer: str | None) -> Steps[list[str]]:
+    """This one, or else all, with those of removed links that have orders or windows left."""
+    if peer:
+        return [peer]
+    listed = yield from ask(client, wire.GetLinks, wire.Links)
+    return [*(link.peer for link in listed.links), *listed.removed]
+
+
 def in_line(
     client: BaseClient, waiter: Waiter, attempt: Callable[[Terms, int], Steps[T]]
 ) -> Steps[T]:

@@ -8,8 +8,7 @@ from typing import Self
 from msgspec import Struct
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import peers
-from entlink.client.calls.waiting import ask, patiently
+from entlink.client.calls.waiting import ask, patiently, peers
 from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused
 from entlink.client.reader import Steps
 from entlink.model import windows as model
@@ -71,7 +70,9 @@ def reserve(
     if answer.refusal is None:
         return Window.of(answer.windows[0], peer)
     if answer.refusal.reason is Reason.WINDOW_CLOSED:
-        raise InvalidRequest("`end` must be within the next 90 days, by the nodes' clocks")
+        raise InvalidRequest(
+            "`end` must be in the future, and within the next 90 days, by the nodes' clocks"
+        )
     refusal = Refused(client.session.name_of(id), answer.refusal, peer)
     refusal.free_start = _EPOCH + answer.free_start_ms * _MS if answer.free_start_ms else None
     raise refusal

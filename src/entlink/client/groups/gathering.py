@@ -426,9 +426,11 @@ class Gathering:
 def checked(
     receivers: Sequence[tuple[str, str]], terms: Terms, window: str = ""
 ) -> tuple[dict[str, str], Terms]:
-    """Each peer's receiver, and the terms as a node would read them."""
-    for peer, receiver in (by_peer := _by_peer(receivers)).items():
-        terms = check(wire.Order("-", peer, receiver, terms, 0, window=window, now=0)).terms
+    """Each peer's receiver, and the terms, as a node would read them."""
+    by_peer = {}
+    for peer, receiver in _by_peer(receivers).items():
+        order = check(wire.Order("-", peer, receiver, terms, 0, window=window, now=0))
+        by_peer[order.peer], terms = order.receiver, order.terms
     return by_peer, terms
 
 

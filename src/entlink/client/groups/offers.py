@@ -87,8 +87,8 @@ class OfferSearch:
                 table = [leg for leg in table if (leg.round or 0) < places]
             booked = [chances[leg.hold_ms].booked for leg in table]
             booked = booked[:1] if rounds.is_patient(unbooked) else booked
-            later_ones = [chances[leg.hold_ms].unbooked for leg in table[-1:]] * unbooked
-            chance = rounds.chance_of(booked + later_ones, 0.0)
+            if_free = chances[table[-1].hold_ms].unbooked if table else 0.0
+            chance = rounds.chance_of([*booked, 1 - (1 - if_free) ** unbooked], 0.0)
             if 1 - chance <= (1 - terms.confidence) * (1 - _SPARE_RISK):
                 return CounterOffer(near, chance)
         return None

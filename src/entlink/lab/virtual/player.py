@@ -72,6 +72,7 @@ class Placed(NamedTuple):
     bases: Sequence[Basis]
     submitted: int
     window: str = ""
+    called: int | None = None
 
 
 class ReceivedGroup(NamedTuple):
@@ -301,7 +302,7 @@ class QuirkyPlayer(Player):
                 self._notebook.received.append(ReceivedGroup(group, *times))
 
     def place_as(self, placed: Placed) -> ClientOrder:
-        peer, receiver, terms, id, bases, submitted, window = placed
+        peer, receiver, terms, id, bases, submitted, window, called = placed
         order = self._session.place(
             peer,
             receiver,
@@ -311,6 +312,7 @@ class QuirkyPlayer(Player):
             bases=bases,
             submitted=submitted,
             window=window,
+            called=called,
         )
         self._open[order.name] = order
         self._notebook.open[order.name] = placed._replace(id=order.name.rpartition("/")[2])

@@ -57,9 +57,8 @@ class VirtualWait:
             self._end(ClientClosed("the call was given up"), "given_up")
 
     def _attempt(self, terms: Terms, submitted: int) -> Tries[ClientOrder]:
-        placed = Placed(
-            *self._waiter.receivers[0], terms, self._waiter.id, DEFAULT_BASES, submitted
-        )
+        (receiver,), id, called = self._waiter.receivers, self._waiter.id, self._waiter.called
+        placed = Placed(*receiver, terms, id, DEFAULT_BASES, submitted, called=called)
         self.tries.append(order := self._player.place_as(placed))
         try:
             while order.chance is None and not (order.is_over or order.detached):

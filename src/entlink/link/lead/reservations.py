@@ -50,7 +50,9 @@ class Reservations:
         self.short_orders = self.timings.short_orders
         self.track_record = TrackRecord()
         self.guard = Guard(end, self.policy.slices, self._rebuild_if_spoilt)
-        self.windows = LeadWindows(end, epochs, self.policy, self.guard, self.are_restored)
+        self.windows = LeadWindows(
+            end, epochs, self.policy, self.guard, self.are_restored, self.lapse_vacated
+        )
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -103,7 +105,7 @@ class Reservations:
         self._watch_the_lines(now)
 
     def lapse_vacated(self) -> None:
-        """Call when an order has been judged without them, and before anything else is stamped."""
+        """Call once an order or window is judged without them, before anything else is stamped."""
         for order in sorted(self._vacated, key=_opened) if self._vacated else ():
             self._publish(order, Place.LAPSED)
 

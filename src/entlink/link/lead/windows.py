@@ -36,10 +36,14 @@ class LeadWindows:
         policy: Schedule,
         guard: Guard,
         is_whole: Callable[[int], bool],
+        granted: Callable[[], None],
     ) -> None:
-        """`is_whole` says whether the policy has every admitted order."""
+        """`is_whole` says whether the policy has every admitted order.
+
+        `granted` is called before a new window is published.
+        """
         self._end, self._epochs, self._policy, self._is_whole = end, epochs, policy, is_whole
-        self._guard = guard
+        self._guard, self._granted = guard, granted
         self._slices: dict[str, Slice] = {}
         self.unmet_ns: dict[Window, int] = {}
         """For how long the link has been unable to honour each of these open windows."""
@@ -128,6 +132,7 @@ class LeadWindows:
         # A stamp would not do, as epochs begin anew when both disks are lost.
         opened = max([wall_ms, *(each.opened + 1 for each in end.book.windows.values())])
         window = replace(window, opened=opened, removals=removals)
+        self._granted()
         end.replica.publish(WindowsChanged((window,), dropped), Pace.TWICE)
         self.follow(None if dropped else [window], now)
         return None

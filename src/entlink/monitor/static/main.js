@@ -212,7 +212,7 @@ function render() {
   for (const { state, chip } of chips) {
     const { length } = network.links.filter((link) => has(link, state));
     chip.lastChild.textContent = number(length);
-    chip.hidden = (state in MARKS || PLANNED.includes(state) || ["refusing", "other_release"].includes(state)) && !length && state !== only;
+    chip.hidden = (state in MARKS || PLANNED.includes(state) || ["refusing", "failing", "other_release"].includes(state)) && !length && state !== only;
     set(chip, { "aria-pressed": state === only });
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";

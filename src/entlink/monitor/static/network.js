@@ -2,7 +2,7 @@
 
 import { sum, total } from "./numbers.js";
 
-export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "noisy", "dark", "catching_up", "other_release", "down"];
+export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "failing", "noisy", "dark", "catching_up", "other_release", "down"];
 export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */

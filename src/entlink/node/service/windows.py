@@ -41,6 +41,9 @@ class WindowService:
         self._asked: dict[int, tuple[ClientConnection, WindowRequest]] = {}
         self._with_lead: set[int] = set()
         """A request goes there only once, so no window can follow its refusal."""
+        self._wishes: dict[int, Window] = {}
+        """Those that the lead may yet grant, even if their requests have been given up."""
+        self._session = 0  # in which they were sent
         self._next_at = 0
         self._recorded: dict[str, Window] = {}
 
@@ -103,6 +106,9 @@ class WindowService:
         if news and self._is_settled:
             self._end.host.log.spool(WindowNote(self._end.link, news))
             self._end.host.audience.wake_at, self._recorded = now, dict(windows)
+        self._advance_all(None, now)
+
+    def _advance_all(self, _: None, now: int) -> None:
         for number in list(self._asked):
             self._advance(number, now)
 
@@ -118,11 +124,12 @@ class WindowService:
         if now < (until := self._end.third_copy.windows_awaited_until):
             self._end.alarms[self._advance, number] = until
             return
+        self._forget_wishes()
         if not isinstance(request, Reserve):
             found = self._visible(connection, request.window)
             if type(request) is CancelWindow:
                 self._finish(dict.fromkeys(found, Reason.CANCELLED), now)
-            if self._is_settled:
+            if self._is_settled and not self._may_yet_come(connection, request.window, number):
                 self._answer(number, Windows(request.ref, sorted(found, key=lambda w: w.start_ms)))
             return
         app, end = self._clients.config.applications[connection.app], self._end
@@ -137,15 +144,40 @@ class WindowService:
             if now < self._next_at:
                 end.alarms[self._advance, number] = self._next_at
                 return
+            if sum(flow_of(w.name) == connection.flow for w in self._wishes.values()) >= _MAX_ASKED:
+                return
             self._with_lead.add(number)
             self._next_at = now + _APART_NS
             wish = WantWindow(number, replace(new, removals=end.config.removals), app.limits)
             if end.is_removed:
                 self._on_refused(WindowRefused(number, refusal(Reason.NO_SUCH_LINK)), now)
             elif not self._lead:
+                self._wishes[number] = new
                 end.peer.send(wish, Pace.TWICE)
             elif refused := self._lead.reserve(wish, now):
                 self._on_refused(refused, now)
+
+    def _forget_wishes(self) -> None:
+        """Those that the book answers. A new session begins with all that the lead has granted."""
+        known, session = self._end.book.windows, self._end.peer.session
+        self._wishes = {
+            number: wish
+            for number, wish in self._wishes.items()
+            if session == self._session
+            and not (wish.name in known and known[wish.name].app_id >= wish.app_id)
+        }
+        self._session = session
+
+    def _may_yet_come(self, connection: ClientConnection, name: str, number: int) -> bool:
+        """Whether a request before that `number` may yet add a window to those that it means."""
+        names = [wish.name for earlier, wish in self._wishes.items() if earlier < number]
+        names += [
+            f"{its.flow}/{request.id}"
+            for earlier, (its, request) in self._asked.items()
+            if earlier < number and isinstance(request, Reserve) and not its.closed
+        ]
+        sees_all = self._clients.is_operator(connection)
+        return any(name in ("", n) and (sees_all or flow_of(n) == connection.flow) for n in names)
 
     def _visible(self, connection: ClientConnection, name: str) -> list[Window]:
         """The window of this name, or without one all, as far as the client may see them."""
@@ -177,6 +209,7 @@ class WindowService:
         who = "a record store" if is_stores else f"node {self._end.config.peer}"
         why = f"{who} has yet to confirm this: ask again"
         self._answer(number, Error("busy", why, self._asked[number][1].ref))
+        self._end.alarms[self._advance_all, None] = now
 
     # From the other end
 
@@ -186,6 +219,7 @@ class WindowService:
 
     def _on_changed(self, changed: WindowsChanged, now: int) -> None:
         self._end.replica.receive(changed)
+        self._forget_wishes()
         if self._lead:
             self._lead.follow(changed.windows, now)
 
@@ -193,7 +227,9 @@ class WindowService:
         if self._lead and (refused := self._lead.reserve(wish, now)):
             self._end.peer.send(refused, Pace.TWICE)
 
-    def _on_refused(self, refused: WindowRefused, _: int) -> None:
+    def _on_refused(self, refused: WindowRefused, now: int) -> None:
+        self._wishes.pop(refused.number, None)
+        self._end.alarms[self._advance_all, None] = now
         if asked := self._asked.get(refused.number):
             answer = Windows(asked[1].ref, [], refused.quote, refused.free_start_ms)
             self._answer(refused.number, answer)

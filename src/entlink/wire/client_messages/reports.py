@@ -133,6 +133,8 @@ class LinkReport(Struct):
     """For this fault, the link has of late admitted none of the orders placed at this end."""
     unread_orders: int = 0
     """Orders that have ended, and whose receiver at this end has yet to acknowledge their pairs."""
+    fails_all: bool = False
+    """The link goes on admitting this end's orders, and has of late made no pair for any."""
 
 
 class Report(BaseEvent):

@@ -128,6 +128,11 @@ class Order(_Request, omit_defaults=True):
     """Refuse the order as `catching_up`, if its acknowledgement would list `unchecked` peers."""
     window: OptionalId = ""
     """The ID of this application's open window on that link, if the order is to use one."""
+    called: Count | None = None
+    """If the client will try this ID again after a refusal: when it began to wait.
+
+    The order is refused as `cancelled` if anyone has cancelled its name since then.
+    """
 
 
 class GetQuote(_Question, omit_defaults=True):
