@@ -36,10 +36,12 @@ def test_a_cancel_ends_the_calls_that_wait_under_that_name(node, workers, who):
 
 def test_another_application_cancels_no_call_that_waits():
     cluster = network()
-    cluster.inject("kill", "b", for_s=3)
-    cluster.run(2)
+    cluster.inject("cut", "a:b", for_s=6)
+    cluster.app("a").order("b", key(1, 1000))
+    cluster.run(3)
     call = cluster.app("a").wait("b", TERMS, "job")
     cluster.run(0.1)
+    assert cluster.app("a").ask(wire.LookUp, order="a/app/job").waits
     cluster.app("a", "key").ask(wire.Cancel, order="a/app/job")
     assert finish(cluster, [call]) == {"fulfilled": 1}
 

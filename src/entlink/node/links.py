@@ -13,6 +13,7 @@ from entlink.model.names import ends_of, link_name
 from entlink.model.slotted import Slotted
 from entlink.node.api.inquiries import Inquiries
 from entlink.node.api.parking import Parking
+from entlink.node.api.waiting_calls import WaitingCalls
 from entlink.node.clients import Clients
 from entlink.node.connection import MAX_AWAITED_LINKS, ClientConnection
 from entlink.node.link import ServedLink
@@ -36,6 +37,7 @@ class NodeLinks(metaclass=Slotted):
         self.budget = host.load.budget
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
+        self.waiting = WaitingCalls()
         self.copying = host.copying.links
         self.unverified: dict[str, None] = {}
         """Among these are all links whose disks the peers have yet to check."""

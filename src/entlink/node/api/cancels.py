@@ -2,7 +2,7 @@
 
 from entlink.link import knowledge
 from entlink.link.order import LinkOrder
-from entlink.model.names import origin_of
+from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Reason
 from entlink.node.api.absences import answer_cancel, deny_cancel, is_about, refused_on, unasked
 from entlink.node.api.look_up import if_meant, link_for, link_in_doubt
@@ -29,6 +29,8 @@ def handle(
     if doubted and if_meant(doubted, request) and doubted.doubts.status(connection, name):
         connection.send(Ok(ref))  # The ticket's order, if it had one, cannot go on.
         return
+    if arrived is None and (is_own or (is_operator and _may_be_placed_here(clients, name))):
+        links.waiting.cancel(request, now)
     link = link_for(links, connection, request)
     if link is None and (is_own or is_operator):
         link = if_meant(links.asked_on(name), request) or refused_on(links, request)
@@ -61,6 +63,11 @@ def handle(
     else:
         denial = Error("invalid", "there is no such order here", ref)
         deny_cancel(links, clients, connection, request, denial, now)
+
+
+def _may_be_placed_here(clients: Clients, name: str) -> bool:
+    config = clients.config
+    return origin_of(name) == config.name and app_of(flow_of(name)) in config.applications
 
 
 def _cancel(

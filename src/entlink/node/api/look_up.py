@@ -107,7 +107,9 @@ def look_up(
             is_visible = refused and (operator or (app and app.owns(refused.app_id)))
             if refused and is_visible and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
-                return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
+                found = Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
+                found.waits = links.waiting.may_try_again(name, quote, now)
+                return found
     return Status(name, "unknown" if sure == possible else "catching_up", ref)
 
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION
 from entlink.model.names import flow_of
+from entlink.model.orders import Quote, Reason
 from entlink.model.recent import Recent
 from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import Cancel, Order
@@ -27,10 +28,10 @@ class WaitingCalls:
         self._waits_until = defaultdict[str, Recent[str, int]](_new_table)
         self._cancelled_at = defaultdict[str, Recent[str, int]](_new_table)
 
-    def cancel(self, request: Cancel, arrived: int) -> None:
+    def cancel(self, request: Cancel, now: int) -> None:
         """A request that names a link or an admission is about one try, and not about its call."""
         if not (request.peer or request.opened or request.if_abandoned):
-            self._cancelled_at[flow_of(request.order)].put(request.order, arrived, arrived)
+            self._cancelled_at[flow_of(request.order)].put(request.order, now, now)
 
     def is_cancelled(self, name: str, connection: ClientConnection, order: Order, now: int) -> bool:
         """Call for each try of a call that waits."""
@@ -42,6 +43,9 @@ class WaitingCalls:
             cancelled_at is not None and connection.clock.expected_at(order.called) <= cancelled_at
         )
 
-    def may_try_again(self, name: str, now: int) -> bool:
+    def may_try_again(self, name: str, refusal: Quote, now: int) -> bool:
         table = self._waits_until.get(flow_of(name))
-        return table is not None and now < (table.get(name) or now)
+        is_final = (
+            refusal.retry_after_ms is None and refusal.reason is not Reason.OVER_RECEIVER_LIMIT
+        )
+        return table is not None and not is_final and now < (table.get(name) or now)

@@ -294,6 +294,8 @@ class Status(BaseEvent):
     """As in `acknowledged`."""
     void_in_doubt: tuple[Lost, ...] = ()
     """As `in_doubt` in `void`."""
+    waits: bool = False
+    """With a `refusal`: the refused order had `called`, and its client may yet try again."""
 
 
 class Orders(BaseEvent):
