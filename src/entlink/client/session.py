@@ -96,13 +96,13 @@ class Session(Conversation):
             new_id=new_id or id is None,
             unique_id=bool(unique_id),
             window=window,
-            called=None if id is None else called,
             now=now,
         )
         request = check_order(request)
         peer, receiver, terms, id = request.peer, request.receiver, request.terms, id and request.id
         if id is not None:
             self._ensure_unused(self._own_prefix + id)
+            request.called = called
         if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
             request.id = id or self.lanes.made_up_id()  # A lane numbers only what is sent.
             order = self._orders.new(self._own_prefix + request.id, peer, True, kind_of(terms))
