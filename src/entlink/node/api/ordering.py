@@ -51,9 +51,6 @@ class Ordering:
             unchecked = tuple(sorted(peers - {request.peer}))
         if withheld := request.withheld or 0:
             link.tally.count_withheld(connection.app, withheld)
-        is_cancelled = request.called is not None and links.waiting.is_cancelled(
-            name, connection, request, now
-        )
         if used_on and end.replica.caught_up and (order := end.book.find(name)):
             link.placing.note_unchecked(order, unchecked)
             _place_again(link, order, connection, ticket, submitted, deadline, now)
@@ -77,13 +74,13 @@ class Ordering:
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
+        elif request.called is not None and links.waiting.is_cancelled(connection, request, now):
+            link.tally.refuse(connection, ticket, refusal(Reason.CANCELLED), now, submitted)
         elif end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
         elif end.book.lacks.uncopied and end.book.may_lack(name):
             # The peer could not be asked whether this is a repeat.
             link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now, submitted)
-        elif is_cancelled:
-            link.tally.refuse(connection, ticket, refusal(Reason.CANCELLED), now, submitted)
         elif quote := troubles.objection(end, terms, now):
             # A drain hides that the link is down, and the peer may have admitted an earlier try.
             is_cut = (

@@ -33,9 +33,10 @@ class WaitingCalls:
         if not (request.peer or request.opened or request.if_abandoned):
             self._cancelled_at[flow_of(request.order)].put(request.order, now, now)
 
-    def is_cancelled(self, name: str, connection: ClientConnection, order: Order, now: int) -> bool:
+    def is_cancelled(self, connection: ClientConnection, order: Order, now: int) -> bool:
         """Call for each try of a call that waits."""
         assert order.called is not None
+        name = f"{connection.flow}/{order.id}"
         left_ns = order.terms.deadline_ns + order.terms.deadline_ns // _ROUNDED_OFF
         self._waits_until[connection.flow].put(name, now + left_ns, now)
         cancelled_at = self._cancelled_at[connection.flow].get(name)
