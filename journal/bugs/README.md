@@ -134,6 +134,8 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A window's end crashed the lead](windows-end-crashes-the-lead.md)
 - [A pause beside a window failed admitted key orders](overdue-job-kills-a-key-order.md)
 - [A restart shrank a key order's booking](restart-shrinks-a-booking.md)
+- [A window appeared after its cancel had found nothing](cancelled-window-appears.md)
+- [An order that had lost its place took a later window's qubits](vacated-order-takes-a-windows-qubits.md)
 
 ## Holders and readers
 
@@ -493,6 +495,8 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [Open: `entlink receive` takes more orders than it reads](receive-takes-more-orders-than-it-reads.md)
 - [A call in `on_event` raised `InvalidRequest`, but was sent](refused-call-in-on-event-is-done.md)
 - [`sync` confirmed an `ack` that was ignored](sync-confirms-an-ack-that-is-ignored.md)
+- [A cancel missed an order that still waited](cancel-misses-a-waiting-order.md)
+- [The library used a caller's enums and NumPy numbers as they came](callers-types-used-as-they-came.md)
 
 ## Fidelity and test pairs
 
@@ -819,6 +823,7 @@ Setting up, editing, reloading, draining and moving.
 - [The note of a host's version outlasted going back to 0.4.0 (partly open)](note-outlasts-going-back.md)
 - [A restart of a neighbour's host keeps a lost host from being taken over (open)](restarted-neighbour-blocks-take-over.md)
 - [Two moves of one node can leave its successor drained (open)](second-move-leaves-successor-drained.md)
+- [A change of a link's settings left it without an epoch](link-without-an-epoch.md)
 
 ## Processes and the machine
 
@@ -1140,3 +1145,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A removed node's applications were lost, and their limits stayed](applications-and-their-removed-node.md)
 - [`export --all` left out a host that an edit by hand had emptied](export-all-misses-an-emptied-host.md)
 - [`rotate retire` shut out a running host that had lost only etcd](retire-overlooks-a-host-without-etcd.md)
+- [A refused group froze its client](refused-group-freezes-its-client.md)
