@@ -587,3 +587,7 @@ A reader who had written none of these changes planted faults for each.
 - `test_the_repeat_of_a_killed_removal_brings_it_to_etcd` expected the repeat to be refused. It now expects it to finish and confirm the removal. A new test keeps the old demand for `link remove`.
 - `test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_again` demanded that the application's name be gone from the node's secrets. It now demands that its token and ID be gone, and that the token be listed as revoked.
 - `test_a_node_keeps_only_the_revocations_that_its_secrets_need` demanded that a node forget revocations. Its successor demands that it keep them, up to the bound.
+
+## A database's URL
+
+`test_a_bad_url_is_named_without_its_password`, in tests/records/test_trouble.py and tests/runtime/test_recorder.py, demanded that an error quote what is left of a malformed URL once its password is cut out. Such cutting had leaked a password. The tests keep their URLs, and still demand that no password shows. A malformed URL must now get the general message, and a sound one must still be named.

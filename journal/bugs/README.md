@@ -571,6 +571,18 @@ A disk is full or damaged, or an end copies what it lacks.
 - [A stalled disk froze its node at the line that reported it](stalled-disk-still-freezes-node-by-its-log-line.md)
 - [An error on the sync thread wedged the node](sync-thread-dies-and-wedges-node.md)
 
+## The record stores
+
+How records reach a store, and what becomes of them when it is busy, damaged or restored.
+
+- [A busy node outran its record stores](busy-node-outruns-its-stores.md)
+- [One long note cut a node off from its recorders](long-note-cuts-node-off.md)
+- [One application's questions kept the stores from all others](look-ups-block-the-stores.md)
+- [A database's password was written to network.json](password-shown-by-cutting-a-url.md)
+- [A recorder dropped TLS, or crashed, with an ordinary database](recorder-drops-tls-or-misreads-text.md)
+- [A store did not notice that it had gone back](store-goes-back-unnoticed.md)
+- [A feed stalled at a full disk, or undid an outcome](feed-stalls-or-undoes-a-row.md)
+
 ## Overload
 
 A node is short of CPU, or one client costs it too much.
