@@ -19,10 +19,6 @@ def test_both_ends_know_an_order_that_one_of_two_pasts_has():
     assert_never("archives_differ", "waits", 1200010029, split=True)
 
 
-def test_an_emptied_store_gives_no_short_bill_as_complete():
-    assert_never("wrong_usage", "moves", 1000067267, split=True)
-
-
 def test_an_order_that_a_removed_link_refused_is_never_unconfirmed():
     assert_never("needless_unconfirmed", "overdue", 1000026671)
 

@@ -9,7 +9,7 @@ import pytest
 from entlink.records import sums
 from entlink.records.database import StoreError
 from entlink.wire import queries
-from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
+from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, numbered, order, span
 
 DAY_MS = 24 * HOUR_MS
 
@@ -27,7 +27,11 @@ def test_rows_last_35_days_and_sums_128(host, open_host):
     assert [row.hour for row in host.rows()] == [HOUR + 24 * day for day in range(63, 100)]
     assert [(row.fulfilled, row.state) for row in host.usage("day")] == [(1, "complete")] * 100
     live(host, 35, 100)
-    assert [(row.fulfilled, row.state) for row in host.usage()] == [(130, "complete")]
+    assert [(row.fulfilled, row.state) for row in host.usage()] == [(130, "incomplete")]
+    assert [row.state for row in host.usage("month")] == ["incomplete", *["complete"] * 4]
+    assert {row.state for row in host.usage("day")} == {"complete"}
+    kept = host.usage(since=HOUR + 5 * 24)
+    assert [(row.fulfilled, row.state) for row in kept] == [(130, "complete")]
     assert host.coverage().since_s == (START_MS + 5 * DAY_MS) // 1000
     assert host.coverage(since=HOUR).gaps == [(START_MS // 1000, host.coverage().since_s)]
     twin = open_host(now_s=host.now_s)
@@ -178,3 +182,48 @@ def test_a_gap_in_pruned_time_spares_a_twin_that_has_it_all(open_host):
     host.fill_from(twin)
     for each in host, twin:
         assert [(row.fulfilled, row.state) for row in each.usage()] == [(2, "complete")]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_orders_that_come_after_their_hour_was_pruned_are_billed_once(open_host, new_place, seed):
+    rng, now_s = Random(seed), START_MS // 1000 + 5400
+    twins = [open_host(place, 1, now_s) for place in (new_place(), ":memory:")]
+    orders = numbered(order(n) for n in range(1, 700))
+    for host in twins:
+        host.vouch(of=orders)
+        late = orders + rng.sample(orders, 100)
+        late = rng.sample(late, len(late)) if seed % 2 else late
+        for start in range(0, len(late), 250):
+            assert host.coverage().state == "incomplete" or host.usage()[0].fulfilled == len(orders)
+            host.send(*late[start:][:250])
+            host.keep_house()
+            assert host.rows() == []
+        assert [(row.fulfilled, row.state) for row in host.usage()] == [(len(orders), "complete")]
+        if seed > 3:
+            twins[1].fill_from(twins[0])
+
+
+def test_a_new_twin_does_not_call_short_frozen_sums_complete(open_host):
+    host, twin = (open_host(max_bytes=size, now_s=START_MS // 1000 + 5400) for size in (1, None))
+    orders = numbered(order(n) for n in range(1, 11))
+    host.send(*orders[:6])
+    host.keep_house()
+    twin.send(*orders[7:])
+    twin.vouch(of=orders)
+    twin.fill_from(host)
+    assert [(row.fulfilled, row.state) for row in twin.usage()] == [(9, "incomplete")]
+    twin.send(orders[6])
+    assert [(row.fulfilled, row.state) for row in twin.usage()] == [(10, "complete")]
+
+
+def test_an_application_is_told_whose_rows_were_pruned(open_host):
+    host = open_host(max_bytes=1, now_s=START_MS // 1000 + 5400)
+    host.send(order(1), order(3601))
+    host.vouch()
+    own = queries.Selection(party=queries.Party("a", "alice", (0, 0)))
+    assert host.ask(queries.ListOrders(own)).doubts == []
+    host.keep_house()
+    page, first_hour = host.ask(queries.ListOrders(own)), (HOUR * 3600, (HOUR + 1) * 3600)
+    assert len(page.rows) == 1 and [each.pruned for each in page.doubts] == [[first_hour]]
+    assert host.coverage(party=own.party).pruned == [first_hour]
+    assert host.coverage(since=HOUR + 1, party=own.party).pruned == []

@@ -5,9 +5,12 @@ import itertools
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from entlink.link.usage.counting import Counting
+from entlink.model.names import ends_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.records.answers import answer
+from entlink.records.coverage import end_of
 from entlink.records.recorder import Recorder
 from entlink.records.store import Store
 from entlink.wire import queries
@@ -23,6 +26,8 @@ MEASURED = Terms("measure", 500, 0.8, 60_000.0)
 STANDING = Terms.standing(2, 0.9, 100.0, 60)
 BASES = (Basis(0.0, 0.0, 1.0),)
 
+_LINKS = map(":".join, itertools.combinations("abcde", 2))
+_ANSWERED = {key: 0 for link in _LINKS for key in (link, *(end_of(link, n) for n in ends_of(link)))}
 _runs = itertools.count(1 << 40, 1 << 32)
 
 
@@ -56,9 +61,19 @@ def order(number, state="fulfilled", *, at_ms=None, terms=STORED, pairs=None, **
     return replace(record, **changes)
 
 
-def span(since_ms, until_ms, *, link="a:b", lost=False, open=(), is_removed=False):
-    stamps = [record.opened for record in open]
-    return Span(link, since_ms, until_ms, since_ms * lost, stamps, is_removed)
+def numbered(records):
+    """The same records, as their link's lead numbers them."""
+    counting = Counting()
+    for record in (records := list(records)):
+        counting.number(record)
+    return records
+
+
+def span(since_ms, until_ms, *, link="a:b", lost=False, open=(), is_removed=False, of=()):
+    """It counts the `numbered` records that it is `of`."""
+    stamps, counts = [record.opened for record in open], Counting().of_orders(of)
+    rest = {"presumed_ms": 0, "refusals_ms": until_ms, "counts": counts}
+    return Span(link, since_ms, until_ms, since_ms * lost, stamps, is_removed, **rest)
 
 
 class Host:
@@ -84,8 +99,10 @@ class Host:
         )
         return self.recorder.commit(self.now_s)
 
-    def vouch(self, link="a:b", since_ms=START_MS, open=()):
-        self.send(link=link, spans=[span(since_ms, self.now_s * 1000, link=link, open=open)])
+    def vouch(self, link="a:b", since_ms=START_MS, open=(), of=()):
+        mark = span(since_ms, self.now_s * 1000, link=link, open=open, of=of)
+        for node in ends_of(link):
+            self.send(link=link, node=node, spans=[mark])
 
     def keep_house(self):
         while self.recorder.keep_house(self.now_s):
@@ -102,6 +119,8 @@ class Host:
         return self.ask(queries.GetState()).changes > before
 
     def ask(self, question, proof=None):
+        """Without a proof, each end's last span stands for its answer to this question."""
+        proof = _ANSWERED if proof is None else proof
         question = msgpack.decode(msgpack.encode(question), type=queries.Question)
         found = answer(self.store, question, self.now_s, proof)
         return msgpack.decode(msgpack.encode(found), type=queries.Answer)

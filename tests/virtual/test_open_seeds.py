@@ -102,9 +102,13 @@ def test_an_idle_link_serves_some_of_a_burst_of_tight_orders():
         assert run_case(replace(case, seed=life)).failures == [], life
 
 
-@pytest.mark.xfail(reason="usage names a needless gap", raises=AssertionError, strict=True)
 def test_moves_back_and_forth_beside_a_restart_leave_no_gap():
-    """About half of the lives fail."""
     case = case_of(7340040, "moves", split=False)
     for life in range(20, 120, 4):
         assert run_case(replace(case, seed=life)).failures == []
+
+
+@pytest.mark.parametrize("life", [1000067267, 82, 165, 531])
+def test_a_store_that_missed_two_lost_disks_gives_no_short_bill_as_complete(life):
+    case = replace(case_of(1000067267, "moves", split=True), seed=life)
+    assert {each.kind for each in run_case(case).failures} & {"wrong_usage", "unnamed_gap"} == set()

@@ -180,7 +180,7 @@ def test_each_of_a_stream_of_questions_gets_its_proof(workers):
         recorder.post(lambda: refs.append(recorder.hurry()))
         cluster.run(0.001)
     cluster.run(0.5)
-    assert len(recorder.core.proof(refs[-1])) == 3
+    assert recorder.core.proof(refs[-1]).keys() >= cluster.links.keys() and len(cluster.links) == 3
 
 
 def test_a_store_that_is_up_to_date_is_sent_nothing_again(monkeypatch):

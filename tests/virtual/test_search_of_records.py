@@ -8,10 +8,9 @@ from entlink.lab.virtual.search.sweep import sweep
 from entlink.link import third_copy
 from entlink.link.history.catch_up import CatchUp
 from entlink.link.history.replica import Replica
-from entlink.model.time import NEVER
 from entlink.node.recording.shipment import Shipment
+from entlink.records import counts
 from entlink.storage.ledger import DiskLedger
-from entlink.storage.spool import ArchiveSpool
 from entlink.wire.records import Record
 from tests.support.defects import wrap
 
@@ -45,7 +44,7 @@ def test_it_finds_files_that_are_not_kept_for_a_store_that_is_down(monkeypatch):
 
 
 def test_it_finds_a_span_that_covers_what_a_restored_store_can_no_longer_get(monkeypatch):
-    monkeypatch.setattr(ArchiveSpool, "missed_ns", -NEVER)
+    monkeypatch.setattr(counts, "shortfall", lambda *_: counts.Shortfall(False, False))
     assert finds("forgetful", "unnamed_gap")
 
 

@@ -29,7 +29,6 @@ from tests.support.bills import (
     total,
 )
 from tests.support.disks import acknowledged
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
 
@@ -182,7 +181,7 @@ def test_two_empty_disks_leave_a_gap_although_their_first_catch_up_breaks_off(mo
     agreed(cluster, "incomplete")
 
 
-@fails_if("twin_is_down", "an empty store takes the start of two new disks for the link's start")
+@pytest.mark.parametrize("twin_is_down", [False, True])
 def test_an_emptied_store_calls_no_hour_complete_whose_orders_only_its_twin_has(twin_is_down):
     cluster = recorded_cluster(stores=2)
     emptied, twin = cluster.recorders
@@ -200,6 +199,20 @@ def test_an_emptied_store_calls_no_hour_complete_whose_orders_only_its_twin_has(
         emptied.take_from(twin)
     (row,) = bill(cluster).rows
     assert row.state != "complete" or row.fulfilled == 4
+
+
+def test_an_emptied_store_needs_no_twin_for_a_link_whose_beginning_the_stores_have_confirmed():
+    cluster = recorded_cluster(stores=2)
+    fulfil(cluster)
+    agreed(cluster)
+    cluster.inject("wipe", "a", for_s=0.1)
+    cluster.run(3)
+    cluster.inject("kill", "b", for_s=1000)
+    (emptied := cluster.recorders[0]).kill()
+    emptied.replace_store()
+    emptied.revive()
+    cluster.run(3)
+    agreed(cluster)
 
 
 def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
@@ -396,7 +409,7 @@ def test_the_loss_of_each_disk_in_turn_is_a_gap_if_it_takes_orders_that_have_exp
     assert state(cluster) == "incomplete"
 
 
-@fails_if("is_second_disk_lost", "an end that was once empty says for good that it missed orders")
+@pytest.mark.parametrize("is_second_disk_lost", [False, True])
 def test_a_disk_that_is_lost_later_makes_no_gap_of_a_restart(is_second_disk_lost):
     cluster = recorded_cluster()
     fulfil(cluster)

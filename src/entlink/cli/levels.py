@@ -5,7 +5,7 @@ entlink levels --app sensor --by link --per day --since 2027-01   one's days, li
 
 It also shows how many periods of standing orders were served, and how long stored orders took.
 
-Exit status: 0; 1 if the store may lack some of the orders; 2 if no store answered.
+Exit status: 0; 1 if the store may lack some of the orders or refusals; 2 if no store answered.
 """
 
 import argparse
@@ -39,7 +39,7 @@ def run(args: argparse.Namespace) -> int:
     args.since = levels.first_hour_of_last(args.last) if args.last else args.since
     of, by = narrowed(selection_of(args)), args.by or ["app"]
     with store_of(layout := layout_of(args), args.timeout, of.links) as store:
-        doubts = doubts_about(of, layout, store)
+        doubts = doubts_about(of, layout, store, with_refusals=True)
         doubts += doubts_before(store.ask(GetState(), StoreState).migrated_until, of)
         question = GetLevels(of, args.per, "link" in by, "app" in by)
         found = [level for page in pages(store, question, LevelsAnswer) for level in page.levels]

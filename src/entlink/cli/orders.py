@@ -78,6 +78,10 @@ def _list(args: argparse.Namespace, of: Selection) -> int:
             order_forms.Writer(is_csv=args.csv).write(islice(rows, limit))
         if is_table and next(rows, None):
             print("More orders match. Add --limit N, --csv or --json.", file=sys.stderr)
+    return _told(doubts)
+
+
+def _told(doubts: list[str]) -> int:
     for doubt in doubts:
         print(doubt, file=sys.stderr)
     return int(bool(doubts))
@@ -105,7 +109,7 @@ def _feed(args: argparse.Namespace, of: Selection) -> int:
                     writer.write(page.rows[-1:], page.feed)
                     question.after = page.feed
                     if not (page.next or args.follow):
-                        return 0
+                        return _told(doubts_about(of, layout, store))
                     time.sleep(0 if page.next else _POLL_S)
         except NoStore as error:
             if not args.follow:

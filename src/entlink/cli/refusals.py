@@ -3,7 +3,7 @@
 entlink refusals                     one line for each application, link, reason and cause
 entlink refusals sensor n0001:n0002  the latest orders that match all of these words
 
-Exit status: 0, or 1 if some node did not answer, so that the list may lack its orders.
+Exit status: 0, or 1 if the list may lack some, as when a node did not answer.
 """
 
 import argparse
@@ -11,7 +11,7 @@ import sys
 
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.options import layout_of
-from entlink.cli.selecting import add_period, period_of
+from entlink.cli.selecting import add_period, doubts_about, period_of
 from entlink.monitor import table
 from entlink.monitor.levels import first_hour_of_last
 from entlink.monitor.overview import VERSION
@@ -42,11 +42,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    of, layout, unwatched = Selection(*period_of(args)), layout_of(args), []
+    of, layout, unwatched, doubts = Selection(*period_of(args)), layout_of(args), [], []
     of = Selection(first_hour_of_last("day")) if of == Selection() else of
     try:
         with store_of(layout, args.timeout) as store:
             groups, silent = [*recorded_groups(store, of)], sorted(store.client.unanswered)
+            doubts = doubts_about(of, layout, store, with_refusals=True)
         groups = chosen(groups, args.words, {*load_network(layout).nodes})
     except NoStore as error:
         print(f"These are only each node's since its start, as {error}.", file=sys.stderr)
@@ -62,10 +63,12 @@ def run(args: argparse.Namespace) -> int:
         print(table.setbacks_as_text(groups, each=bool(args.words), everything=args.all))
     else:
         matching = f" that matches {' and '.join(args.words)}" if args.words else ""
-        nobody = "None of the nodes that answered" if silent or unwatched else "No node"
+        nobody = "None of the nodes that answered" if silent or unwatched or doubts else "No node"
         print(f"{nobody} has refused or failed an order{matching} in that time.")
     if silent:
         print(f"These may have more, but do not answer: {' '.join(silent)}", file=sys.stderr)
+    elif doubts:
+        print(*doubts, file=sys.stderr)
     if unwatched:
         print(f"Nodes not asked, for want of their credentials: {len(unwatched)}", file=sys.stderr)
-    return int(bool(silent))
+    return int(bool(silent or doubts))

@@ -8,8 +8,8 @@ from datetime import UTC, datetime
 from entlink.cli.errors import CommandError
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.monitor.forms import moment
+from entlink.monitor.records import lacking_links
 from entlink.monitor.usage_report import some
-from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -83,15 +83,18 @@ def unknown_applications(of: Selection, network: Network) -> list[str]:
     return [f"The network now has no application {name!r}." for name in unknown]
 
 
-def doubts_about(of: Selection, layout: Layout, store: BlockingStoreClient) -> list[str]:
+def doubts_about(
+    of: Selection, layout: Layout, store: BlockingStoreClient, *, with_refusals: bool = False
+) -> list[str]:
     """Checks the names, and says if the store may lack some of the selected orders."""
     check_names(of, network := load_network(layout), store)
-    found = store.ask(GetUsage(of, has_rows=False), UsageAnswer).links
-    states = {each.link: each.state for each in found}
-    expected = {*states, *links_in(of, network.links)}
-    lacking = sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))
-    doubt = f"The store may lack orders of {some(lacking)}. `entlink usage` says when, and why."
-    return [doubt] if lacking else []
+    if not (lacking := lacking_links(store, of, network.links, with_refusals=with_refusals)):
+        return []
+    if with_refusals and not lacking_links(store, of, network.links):
+        silent = some(sorted(store.client.unanswered))
+        why = f", as these do not answer: {silent}" if silent else ""
+        return [f"The store may lack refusals on {some(lacking)}{why}."]
+    return [f"The store may lack orders of {some(lacking)}. `entlink usage` says when, and why."]
 
 
 def doubts_before(hour: int, of: Selection) -> list[str]:

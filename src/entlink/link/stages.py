@@ -112,7 +112,7 @@ def distrusted(record: Record, trust: Trust) -> Record:
     if record.failure and record.verdict:
         return record
     notes = replace(record.notes, restored=BOTH_SIDES) if trust is Trust.RESTORED else record.notes
-    return replace(record, both_ends_restarted=True, notes=notes)
+    return replace(record, both_ends_restarted=True, were_stops_planned=False, notes=notes)
 
 
 def knowledge(order: LinkOrder) -> Knowledge:

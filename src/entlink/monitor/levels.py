@@ -11,6 +11,7 @@ from entlink.model.names import ends_of, link_name
 from entlink.monitor.columns import columns
 from entlink.monitor.forms import as_text, cell
 from entlink.monitor.records import narrowed
+from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.recorder.asking import StoreClient
@@ -36,7 +37,7 @@ async def of_last_day(
 ) -> tuple[ServiceLevel, ...]:
     """Each application's level, and then each link's."""
     of = Selection(first_hour_of_last("day"))
-    with closing(StoreClient(layout, network, timeout_s)) as store:
+    with closing(StoreClient(layout, network, timeout_s, fresh=True)) as store:
         of_apps = await _all(store, GetLevels(of, by_app=True))
         return *of_apps, *await _all(store, GetLevels(of, by_link=True))
 
@@ -48,7 +49,8 @@ async def of_subject(
     since = first_hour_of_last(span)
     of_link = Selection(since, links=(link_name(*ends_of(name)),))
     of = of_link if ":" in name else narrowed(Selection(since, apps=(name,)))
-    with closing(StoreClient(layout, network, timeout_s)) as store:
+    links = links_in(of, network.links)
+    with closing(StoreClient(layout, network, timeout_s, fresh=True, links=links)) as store:
         total = next(iter(await _all(store, GetLevels(of))), None)
         parts = await _all(store, GetLevels(of, by_link=True, by_app=True)) if total else []
     busiest = sorted(parts, key=lambda level: -level.asked)[:MAX_PARTS]

@@ -1,17 +1,21 @@
 """Puts the monitor's questions to the record store."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from entlink.monitor.hosts import survey_hosts
+from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.recorder.asking import BlockingStoreClient, asking_store
+from entlink.runtime.errors import first_of
+from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore, asking_store
 from entlink.wire import queries
 from entlink.wire.queries import Selection
+
+_MAX_NAMED = 8
 
 Paged = (
     queries.GetUsage | queries.ListOrders | queries.FollowOrders | queries.GetRefusals
@@ -39,6 +43,29 @@ def narrowed(of: Selection) -> Selection:
 
 
 def pages(store: BlockingStoreClient, question: Paged, kind: type[Page]) -> Iterator[Page]:
-    yield (page := store.ask(question, kind))
-    while page.next:
-        yield (page := store.ask(replace(question, after=page.next), kind))
+    """Raises `NoStore` rather than go on in a store that may lack what the first one had."""
+    page, first = store.ask(question, kind), store.client.recorder
+    while True:
+        yield page
+        if not page.next:
+            return
+        page = store.ask(replace(question, after=page.next), kind)
+        if first and (other := store.client.recorder) and other is not first:
+            has_refusals = isinstance(question, queries.GetRefusals | queries.GetLevels)
+            links = store.client.network.links
+            if lacking := lacking_links(store, question.of, links, with_refusals=has_refusals):
+                raise NoStore(
+                    f"{first.name} failed in the middle of its answer, and {other.name} may lack "
+                    f"records of {first_of(lacking, _MAX_NAMED)}: ask again"
+                )
+            first = other
+
+
+def lacking_links(
+    store: BlockingStoreClient, of: Selection, links: Iterable[str], *, with_refusals: bool = False
+) -> list[str]:
+    """Those of which the store may lack selected orders. It must know the network's `links`."""
+    question = queries.GetUsage(of, has_rows=False, with_refusals=with_refusals)
+    states = {each.link: each.state for each in store.ask(question, queries.UsageAnswer).links}
+    expected = {*states, *links_in(of, links)}
+    return sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))

@@ -120,7 +120,10 @@ class UsageReport:
             if since_s is None:
                 yield f"{link} is unavailable ({self._why(each)})."
             for start, _ in each.unverified:
-                yield f"{link} is unverified since {moment(start)} ({self._why(each)})."
+                if since_s is not None and start < since_s:
+                    yield f"{link} is unverified before {moment(since_s)} ({self._no_twin})."
+                else:
+                    yield f"{link} is unverified since {moment(start)} ({self._why(each)})."
             for start, end in each.gaps:
                 yield f"{link} is incomplete from {moment(start)} to {moment(end)}: {_LOST}."
             if days := _dates(each.misdated_days):
@@ -135,11 +138,17 @@ class UsageReport:
             when = _when([*young.values()])
             yield f"Records begin {when} for {some([*young])}. Any earlier use is not known."
 
+    @property
+    def _no_twin(self) -> str:
+        return f"{self._recorder} has yet to hear from its twin, which may have earlier orders"
+
     def _why(self, link: Coverage) -> str | None:
         if link.since_s is not None and not link.unverified:
             return None
         ends = (end for end in ends_of(link.link) if end in self._unanswered)
         whys = "; ".join(f"{end}: {self._unanswered[end]}" for end in ends)
+        if link.unverified and link.unverified[0][0] < (link.since_s or 0):
+            return whys or self._no_twin
         return whys or "neither end can vouch that the store has all its orders"
 
     def _described(self, link: Coverage) -> dict[str, object]:

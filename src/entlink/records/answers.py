@@ -21,7 +21,7 @@ def answer(store: Store, question: Question, now_s: int, proof: Proof | None = N
                 case queries.GetRefusals():
                     return reading.Reading(store, question.of, now_s, proof).refusals(question)
                 case queries.ListOrders():
-                    return listing.listed(store, question)
+                    return _listed(store, question, now_s, proof)
                 case queries.FollowOrders():
                     return listing.followed(store, question)
                 case queries.FindOrder():
@@ -36,6 +36,17 @@ def answer(store: Store, question: Question, now_s: int, proof: Proof | None = N
         return Failure(str(error), is_bad_question=True)
     except StoreError as error:
         return Failure(str(error), is_damage=error.is_damage)
+
+
+def _listed(
+    store: Store, question: queries.ListOrders, now_s: int, proof: Proof | None
+) -> queries.OrdersAnswer:
+    """An application cannot tell which store answers, so each of its pages names the doubts."""
+    found, about = listing.listed(store, question), queries.GetUsage(question.of, has_rows=False)
+    if question.of.party:
+        links = reading.Reading(store, question.of, now_s, proof).usage(about).links
+        found.doubts = [each for each in links if each.state != "complete" or each.pruned]
+    return found
 
 
 def _state(store: Store, now_s: int) -> StoreState:

@@ -1,60 +1,82 @@
-"""For which times the store has all of a link's orders, and what it can say of the others."""
+"""The one rule by which a link's figures are `complete`, and what is said of all other time.
 
-from collections.abc import Mapping
+A *span* is an end's mark: its counts have every order that the link admitted in that time. A period
+is `complete` only if spans cover it, and the store holds all that they count (`counts.py`). A
+period that no span has closed also needs one that answers this very question.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
 from itertools import pairwise
 
 from msgspec import Struct
 
 from entlink.model.time import NEVER
-from entlink.wire.queries import FIRST_HOUR, Certainty, Coverage, Period, Selection
+from entlink.records.stretches import Times, fused, longest, widened, within, without
+from entlink.wire.queries import Certainty, Coverage, Period
 from entlink.wire.recording import OldUsage, Span
 from entlink.wire.usage import DAY_S, HOUR_MS, SUM_DAYS
 
-Times = tuple[tuple[int, int], ...]
-"""Stretches of time in order, each from one millisecond to another."""
 Proof = Mapping[str, int]
-"""By link, the end of a span that was cut after the question, or `NEVER` if none has come."""
-_MAX_STRETCHES = 256
-_SILENT_AFTER_S = 150
-"""An idle end states a span once a minute."""
-_OVERTAKEN_WITHIN_S = 30
-"""After this time, a span that ends before the last one shows that a clock was set back."""
+"""By link, the end of a span that was cut after the question, or `NEVER` if none has come.
+
+By `end_of`, it has that span's `refusals_ms`. A removed link that it leaves out needs no proof.
+"""
 RECALLED_MS = SUM_DAYS * DAY_S * 1000
 """A gap before a link's first span is at most this long, as sums last no longer."""
 
 
+def end_of(link: str, node: str) -> str:
+    return f"{link}/{node}"
+
+
 class Latest(Struct, frozen=True, array_like=True, order=True):
-    """What the link's last span said."""
+    """What an end's last span said."""
 
     until_ms: int = 0
     is_removed: bool = False
     open: tuple[int, ...] = ()
-    heard_s: int = 0
+    refusals_ms: int = 0
 
 
-class Known(Struct, array_like=True):
+class Asked(Struct, frozen=True):
+    """A question about one link."""
+
+    link: str
+    since_ms: int
+    until_ms: int
+    now_ms: int
+    proof: Proof
+    refusing: Collection[str] = ()
+    """The ends whose refusals it counts."""
+
+
+class Known(Struct, array_like=True, tag=2):
     """What the store knows of one link's times."""
 
     covered: Times = ()
+    presumable: Times = ()
+    """A hole between spans is `presumed` within these, and otherwise `incomplete`."""
     losses: Times = ()
-    """A hole that contains or ends at one of these instants is `incomplete`."""
+    """A hole that contains or ends at one of these instants is `incomplete` in any case."""
     incomplete: Times = ()
     presumed: Times = ()
     """These two hold whatever covers them."""
-    pruned_short: Times = ()
-    """Their sums were frozen without some orders, so no later span can make them `complete`..."""
-    pruned_whole: Times = ()
-    """...unless a twin has frozen them with all."""
     first_ms: int = NEVER
     """The link is known to have served by then."""
     dropped_ms: int = -NEVER
     """Sums from before this time have been pruned."""
-    latest: Latest = Latest()
+    ends: dict[str, Latest] = {}
+    """By node. A span that no node has sent has no name."""
+    is_from_start: bool = False
+    """No twin knows of an earlier time. Two emptied ends cannot tell that their link is not new."""
+    chains: dict[str, int] = {}
+    """By connection, the `until_ms` of the last span. A twin's are not this store's."""
 
-    def add_span(self, span: Span, now_s: int) -> int:
-        """Returns where it was taken to end."""
-        until_ms, last = min(span.until_ms, (now_s + 1) * 1000), self.latest
-        self.covered = _longest(self.covered, ((span.since_ms, until_ms),))
+    def add_span(self, span: Span, node: str, now_s: int) -> Latest:
+        """Its counts must be stored with it. Returns what was taken of it."""
+        until_ms = min(span.until_ms, cut_ms := (now_s + 1) * 1000)
+        self.covered = longest(self.covered, ((span.since_ms, until_ms),))
+        self.presumable = longest(self.presumable, ((span.presumed_ms, span.since_ms),))
         self.first_ms = min(self.first_ms, span.began_ms or NEVER)
         if span.lost_ms:
             self.losses = widened(self.losses, ((span.lost_ms - 1, span.lost_ms),))
@@ -63,34 +85,39 @@ class Known(Struct, array_like=True):
                 self.incomplete = widened(self.incomplete, ((cold_ms - 1, cold_ms),))
             else:
                 self.presumed = widened(self.presumed, ((cold_ms - 1, cold_ms),))
-        heard_s = now_s if span.since_ms <= until_ms else last.heard_s  # Or it is all to come.
-        latest = Latest(until_ms, span.is_removed, tuple(span.open), heard_s)
-        is_overtaken = latest < last and abs(now_s - last.heard_s) < _OVERTAKEN_WITHIN_S
-        self.latest = last if is_overtaken else latest
-        return until_ms
+        self.ends.pop("", None)
+        refusals_ms = min(span.refusals_ms, cut_ms)
+        self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms)
+        return self.ends[node]
 
     def add_old(self, old: OldUsage) -> None:
         whole, unread = _in_ms((old.covered,) if old.covered else ()), _in_ms(old.unread)
-        self.covered = _longest(self.covered, _without(whole, unread))
+        self.covered = longest(self.covered, without(whole, unread))
         self.first_ms = min([self.first_ms, *(since_ms for since_ms, _ in whole)])
         self.losses = widened(self.losses, unread)
         self.incomplete = widened(self.incomplete, _in_ms(old.lost))
         self.presumed = widened(self.presumed, _in_ms(old.presumed))
 
     def join(self, twins: "Known") -> None:
-        self.pruned_short = widened(self.pruned_short, _without(twins.pruned_short, self.covered))
-        self.pruned_whole = _longest(self.pruned_whole, twins.pruned_whole)
-        self.covered = _longest(self.covered, twins.covered)
+        """The store must already have the twin's counts."""
+        self.covered = longest(self.covered, twins.covered)
+        self.presumable = longest(self.presumable, twins.presumable)
         self.losses = widened(self.losses, twins.losses)
         self.incomplete = widened(self.incomplete, twins.incomplete)
         self.presumed = widened(self.presumed, twins.presumed)
         self.first_ms = min(self.first_ms, twins.first_ms)
         self.dropped_ms = max(self.dropped_ms, twins.dropped_ms)
-        if twins.latest.until_ms > self.latest.until_ms or not self.latest.heard_s:
-            self.latest = twins.latest
+        self.is_from_start |= twins.is_from_start
+        for node, latest in twins.ends.items():
+            if latest > (self.ends.get(node, Latest()) if node else self.latest):
+                self.ends[node] = latest
+
+    @property
+    def latest(self) -> Latest:
+        return max(self.ends.values(), default=Latest())
 
     def has_lapsed(self, opened: int, admitted_ms: int) -> bool:
-        return admitted_ms < self.latest.until_ms and opened not in self.latest.open
+        return admitted_ms < (latest := self.latest).until_ms and opened not in latest.open
 
     @property
     def through_ms(self) -> int:
@@ -101,46 +128,47 @@ class Known(Struct, array_like=True):
         start_ms = self.covered[0][0] if self.covered else NEVER
         return min(start_ms, max(self.first_ms, start_ms - RECALLED_MS))
 
-    def _holes(self) -> tuple[Times, Times]:
-        """The times before the last span that are in none: those with a loss, and the others."""
+    def holes(self) -> tuple[Times, Times]:
+        """The times before the last span that are in none: the `incomplete` and the `presumed`."""
         spans = (self.began_ms, self.began_ms), *self.covered
         holes = tuple((one[1], other[0]) for one, other in pairwise(spans))
-        lost = tuple(hole for hole in holes if _within(self.losses, *hole))
-        return lost, tuple(hole for hole in holes if hole not in lost)
+        sound = tuple(hole for hole in holes if not within(self.losses, *hole))
+        presumed = without(sound, without(sound, self.presumable))
+        return without(holes, presumed), presumed
 
-    def note_pruned(self, hour: int, *, has_open_orders: bool) -> None:
-        whole = hour * HOUR_MS, (hour + 1) * HOUR_MS
-        short = _without((whole,), () if has_open_orders else self.covered)
-        self.pruned_short = widened(self.pruned_short, short)
-        if not _within(self.pruned_short, *whole):
-            self.pruned_whole = _longest(self.pruned_whole, (whole,))
-
-    def coverage(self, link: str, of: Selection, now_s: int, proof: Proof | None) -> Coverage:
-        """A question that did not ask the nodes has no `proof`. It is answered as of late."""
+    def coverage(self, asked: Asked, short_hours: Iterable[int]) -> Coverage:
+        """The store lacks something of what the link has counted in the `short_hours`."""
         if not self.covered:
-            return Coverage(link, "unavailable")
-        (lost, others), began_ms, until_ms = self._holes(), self.began_ms, of.until * HOUR_MS
-        since_ms = max(began_ms, self.dropped_ms)
-        from_ms = since_ms if of.since == FIRST_HOUR else max(of.since * HOUR_MS, began_ms)
-        short = _without(self.pruned_short, _fused(self.pruned_whole + others))
-        gaps = (
-            *lost,
-            *_within(short, began_ms, self.through_ms),
-            *self.incomplete,
-            (began_ms, self.dropped_ms),
-        )
-        presumed = others + self.presumed
-        is_recent = proof is None and self.latest.heard_s >= now_s - _SILENT_AFTER_S
-        needed_ms = (proof or {}).get(link, 0 if is_recent or self.latest.is_removed else NEVER)
-        is_over = until_ms <= now_s * 1000 and not self.latest.is_removed
-        is_silent = is_over or self.through_ms < needed_ms
-        tail = ((self.through_ms, max(self.through_ms, now_s * 1000) + 1),) if is_silent else ()
-        found = Coverage(link, "complete", since_ms // 1000, self.through_ms // 1000)
+            return Coverage(asked.link, "unavailable")
+        (lost, presumed), began_ms = self.holes(), self.began_ms
+        hours = ((hour * HOUR_MS, (hour + 1) * HOUR_MS) for hour in short_hours)
+        now_ms = max(asked.now_ms, self.through_ms) + 1
+        short = ((within((hour,), began_ms, now_ms) or (hour,))[0] for hour in hours)
+        gaps = *lost, *within(self.incomplete, began_ms, NEVER), (began_ms, self.dropped_ms), *short
+        presumed += within(self.presumed, began_ms, NEVER)
+        head = () if self.is_from_start else ((began_ms - RECALLED_MS, began_ms),)
+        tail = (self._verified_ms(asked), now_ms)
+        since_s = max(began_ms, self.dropped_ms) // 1000
+        found = Coverage(asked.link, "complete", since_s, self.through_ms // 1000)
         found.gaps, found.presumed, found.unverified = (
-            _in_s(_within(times, from_ms, until_ms)) for times in (gaps, presumed, tail)
+            _in_s(within(times, asked.since_ms, asked.until_ms))
+            for times in (gaps, presumed, (*head, tail))
         )
         found.state = certainty(found, -NEVER, NEVER)
         return found
+
+    def _verified_ms(self, asked: Asked) -> int:
+        """From when the link may have more than the store has heard of, or `NEVER`."""
+        link, proof, is_removed = asked.link, asked.proof, self.latest.is_removed
+        if is_removed and proof.get(link, 0) <= self.through_ms:
+            return NEVER
+        reached = {link: self.through_ms}
+        for node in asked.refusing:
+            latest = self.ends.get(node) or self.ends.get("") or Latest()
+            reached[end_of(link, node)] = max(latest.refusals_ms, self.began_ms)
+        is_over = asked.until_ms <= asked.now_ms
+        late = (ms for key, ms in reached.items() if is_over or ms < proof.get(key, NEVER))
+        return min(late, default=NEVER)
 
 
 def certainty(coverage: Coverage, since_s: int, until_s: int) -> Certainty:
@@ -158,47 +186,18 @@ def certainty(coverage: Coverage, since_s: int, until_s: int) -> Certainty:
     return "complete"
 
 
-def widened(doubts: Times, more: Times) -> Times:
-    """Past the limit the closest become one, which claims to know less."""
-    every = _fused(doubts + more)
-    while len(every) > _MAX_STRETCHES:
-        n = min(range(1, len(every)), key=lambda n: every[n][0] - every[n - 1][1])
-        every = (*every[: n - 1], (every[n - 1][0], every[n][1]), *every[n + 1 :])
-    return every
-
-
-def _longest(spans: Times, more: Times) -> Times:
-    """Past the limit the shortest are forgotten, but for the first and the last."""
-    every = _fused(spans + more)
-    if len(every) > _MAX_STRETCHES:
-        inner = sorted(every[1:-1], key=lambda span: span[0] - span[1])[: _MAX_STRETCHES - 2]
-        return every[0], *sorted(inner), every[-1]
-    return every
-
-
-def _fused(times: Times) -> Times:
-    every: list[tuple[int, int]] = []
-    for start, end in sorted(times):
-        if every and start <= every[-1][1]:
-            every[-1] = every[-1][0], max(end, every[-1][1])
-        elif start < end:
-            every.append((start, end))
-    return tuple(every)
-
-
-def _within(times: Times, since: int, until: int) -> Times:
-    cut = ((max(start, since), min(end, until)) for start, end in times)
-    return tuple((start, end) for start, end in cut if start < end)
-
-
-def _without(times: Times, others: Times) -> Times:
-    edges = (-NEVER, -NEVER), *others, (NEVER, NEVER)
-    between = (_within(times, one[1], other[0]) for one, other in pairwise(edges))
-    return tuple(part for parts in between for part in parts)
+def has_all_of(heir: Coverage, leaver: Coverage) -> bool:
+    """Whether one store holds all that another does of a link. It must have that one's counts."""
+    if leaver.since_s is None or leaver.through_s is None:
+        return True
+    if heir.since_s is None or heir.through_s is None:
+        return False
+    own_gaps = within(without(fused((*heir.gaps,)), (*leaver.gaps,)), -NEVER, leaver.through_s)
+    return heir.since_s <= leaver.since_s and heir.through_s >= leaver.through_s and not own_gaps
 
 
 def _in_s(times: Times) -> list[Period]:
-    return [*_fused(tuple((start // 1000, -(-end // 1000)) for start, end in times))]
+    return [*fused(tuple((start // 1000, -(-end // 1000)) for start, end in times))]
 
 
 def _in_ms(times: tuple[Period, ...]) -> Times:

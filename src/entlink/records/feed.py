@@ -9,10 +9,11 @@ import re
 from msgspec import msgpack
 
 from entlink.records import tables
+from entlink.records.former import decode_known
 from entlink.records.joining import Draft, changes_from
 from entlink.records.repeats import Repeats
 from entlink.records.rows import Row
-from entlink.records.store import Store, Writer, decode_known
+from entlink.records.store import Store, Writer
 from entlink.records.tables import KNOWN, Note
 from entlink.wire.queries import Changes, GetChanges
 

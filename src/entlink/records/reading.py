@@ -2,7 +2,7 @@
 
 from calendar import monthrange
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from itertools import accumulate, groupby
@@ -10,16 +10,17 @@ from typing import Any, Literal, get_args
 
 from msgspec.structs import replace
 
+from entlink.model.names import ends_of
 from entlink.model.orders import Cause, Reason
 from entlink.model.time import NEVER
-from entlink.records import listing, sums
+from entlink.records import counts, listing, sums
 from entlink.records.ahead import ReadAhead
-from entlink.records.coverage import Known, Proof, certainty
+from entlink.records.coverage import Asked, Known, Proof, certainty
 from entlink.records.rows import NO_HOUR
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
 from entlink.records.sums import LONGEST_WAIT, Sums
-from entlink.records.tables import SHEET
+from entlink.records.tables import FROZEN, SHEET
 from entlink.wire import queries
 from entlink.wire.client_messages import WAIT_BUCKETS
 from entlink.wire.queries import END_HOUR, FIRST_HOUR, Certainty, Coverage, Per, Selection
@@ -31,12 +32,15 @@ _BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)
 
 class Reading:
     def __init__(self, store: Store, of: Selection, now_s: int, proof: Proof | None) -> None:
-        self._store, self._of, self._now_s, self._proof = store, of, now_s, proof
+        self._store, self._of, self._now_s, self._proof = store, of, now_s, proof or {}
         self._known = store.known()
-        self._links = links_in(of, {*self._known, *of.links})
+        expected = (link for link, ms in self._proof.items() if ms == NEVER and of.party)
+        self._links = links_in(of, {*self._known, *of.links, *expected})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
         self._source = ReadAhead(store.db, self._links, self._stale)
         self._migrated_ms = sums.noted_until(store.db, SHEET, now_s) * HOUR_MS
+        self._pruned_s = sums.noted_until(store.db, FROZEN, now_s) * HOUR_S
+        self._short: dict[str, dict[int, counts.Shortfall]] = {}
 
     def usage(self, question: queries.GetUsage) -> queries.UsageAnswer:
         answer, of = queries.UsageAnswer([], []), self._of
@@ -45,8 +49,9 @@ class Reading:
         for link in (
             link for link in self._links if link >= last_link and listing.shown_link(link)
         ):
-            coverage = self._coverage(link, needs_rows=bool(of.party))
-            if link != last_link:
+            refusing = self._requesters(link) if question.with_refusals else ()
+            coverage = self._coverage(link, question.per, refusing, needs_rows=bool(of.party))
+            if link != last_link or coverage.state != "complete":  # This may be another store.
                 coverage.misdated_days = self._misdated(coverage, days)
                 answer.links.append(coverage)
             since = max(of.since, resume) if link == last_link else of.since
@@ -61,10 +66,10 @@ class Reading:
                     named[account[0], account[1], account[3]] += amounts[account]
                 state = certainty(coverage, start * HOUR_S, end * HOUR_S)
                 for names in sorted(named):
-                    *counts, booked_us, held_us, untimed = total = sums.added(named[names])
+                    *orders, booked_us, held_us, untimed = total = sums.added(named[names])
                     if max(total) > 0:  # An end can time qubits before the row has their pairs.
                         figures: tuple[Any, ...]
-                        figures = *counts, booked_us / 1e6, held_us / 1e6, max(untimed, 0)
+                        figures = *orders, booked_us / 1e6, held_us / 1e6, max(untimed, 0)
                         answer.rows.append(queries.UsageRow(name, link, *names, state, *figures))
                 if len(answer.rows) >= question.limit:
                     answer.next = bookmark(link, end)
@@ -73,29 +78,30 @@ class Reading:
 
     def levels(self, question: queries.GetLevels) -> queries.LevelsAnswer:
         """A level is as certain as the least certain link that it could have orders of."""
-        counts: dict[tuple[tuple[str, int, int], str, str, str], Counter[str]] = defaultdict(
-            Counter
-        )
+        totals = defaultdict[tuple[tuple[str, int, int], str, str, str], Counter[str]](Counter)
         for link in self._links:
             shown = listing.shown_link(link) if question.by_link else ""
             for period, parts in self._periods(link, "levels", question.per, self._of.since):
                 for account, more in (line for each in parts for line in each.levels):
                     if is_in(self._of, account):
                         node, app = account[:2] if question.by_app else ("", "")
-                        sums.add_counts(counts[period, shown, node, app], more)
+                        sums.add_counts(totals[period, shown, node, app], more)
         after = place_of(question.after, tuple[tuple[str, int, int], str, str, str])
-        keys = sorted(key for key in counts if not after or key > after)
-        links = filter(listing.shown_link, self._links)
-        coverages = [self._coverage(link, needs_rows=True) for link in links]
-        doubtful = [each for each in coverages if each.state != "complete"]
+        keys = sorted(key for key in totals if not after or key > after)
+        doubtful = [
+            (end, coverage)
+            for link in filter(listing.shown_link, self._links)
+            for end in self._requesters(link)
+            if (coverage := self._coverage(link, question.per, [end], needs_rows=True)).state
+            != "complete"
+        ]
         answer = queries.LevelsAnswer([])
         for key in keys[: question.limit]:
             (name, start, end), link, node, app = key
-            near = Selection(links=(link,) if link else (), nodes=(node,) if node else ())
-            own = (each for each in doubtful if links_in(near, [each.link]))
+            own = (each for at, each in doubtful if link in ("", each.link) and node in ("", at))
             states = (certainty(each, start * HOUR_S, end * HOUR_S) for each in own)
             state = max(states, key=_BEST_FIRST.index, default=_BEST_FIRST[0])
-            answer.levels.append(_level((name, link, node, app), state, counts[key]))
+            answer.levels.append(_level((name, link, node, app), state, totals[key]))
         if len(keys) > question.limit:
             answer.next = bookmark(*keys[question.limit - 1])
         return answer
@@ -105,11 +111,11 @@ class Reading:
         for link in (link for link in self._links if link > after):
             groups: dict[tuple[str, str, str], queries.Setbacks] = {}
             for hour, each in self._read(link, "levels", self._of.since, is_hourly=False):
-                for account, counts in (line for line in each.levels if is_in(self._of, line[0])):
-                    for label in (label for label in counts if label.startswith(("fail", "refus"))):
+                for account, found in (line for line in each.levels if is_in(self._of, line[0])):
+                    for label in (label for label in found if label.startswith(("fail", "refus"))):
                         if (key := (account[0], account[1], label)) not in groups:
                             groups[key] = _setbacks(listing.shown_link(link), *key)
-                        groups[key].count += counts[label]
+                        groups[key].count += found[label]
                         groups[key].last_hour = hour
             kept = listing.refused(self._store, self._of, [link]) if groups else ()
             for label, one in sorted(kept, key=lambda each: -each[1].at_ms):
@@ -130,12 +136,33 @@ class Reading:
                 break
         return answer
 
-    def _coverage(self, link: str, *, needs_rows: bool) -> Coverage:
+    def _requesters(self, link: str) -> list[str]:
+        """The ends at which the selected orders can have been placed."""
+        of, ends = self._of, ends_of(link)
+        if of.apps and all("/" in app for app in of.apps):
+            return [end for end in ends if any(app.startswith(f"{end}/") for app in of.apps)]
+        return [*ends]
+
+    def _coverage(
+        self, link: str, per: Per, refusing: Collection[str], *, needs_rows: bool
+    ) -> Coverage:
         """An earlier release's usage has no service levels, and cannot tell namesakes apart."""
-        known = self._known.get(link) or Known()
+        known, of = self._known.get(link) or Known(), self._of
         if needs_rows:
             known = replace(known, incomplete=(*known.incomplete, (-NEVER, self._migrated_ms)))
-        return known.coverage(link, self._of, self._now_s, self._proof)
+        first = of.since
+        if first == FIRST_HOUR and known.dropped_ms > -NEVER:  # Its first period may be in part.
+            _, first, _ = _period(known.dropped_ms // HOUR_MS, per)
+        if link not in self._short:
+            hours, stale = range(first, of.until), self._stale.get(link, [])
+            self._short[link] = counts.short_hours(self._source, link, hours, stale)
+        short = (hour for hour, each in self._short[link].items() if each.of_orders or refusing)
+        times = first * HOUR_MS, of.until * HOUR_MS, self._now_s * 1000
+        found = known.coverage(Asked(link, *times, self._proof, refusing), short)
+        since_s = max(found.since_s or NEVER, of.since * HOUR_S)
+        if since_s < (until_s := min(self._pruned_s, of.until * HOUR_S)):
+            found.pruned = [(since_s, until_s)]
+        return found
 
     def _misdated(self, coverage: Coverage, days: list[int]) -> list[int]:
         of, link = self._of, coverage.link

@@ -13,7 +13,9 @@ from msgspec.structs import replace
 
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
-from entlink.records import feed, rows, tables, upkeep
+from entlink.records import counts, feed, rows, tables, upkeep
+from entlink.records.coverage import Known, end_of
+from entlink.records.database import StoreError
 from entlink.records.questions import Questions
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, OPEN, Row
@@ -25,6 +27,7 @@ from entlink.wire.recording import (
     AskName,
     AskOpen,
     Copies,
+    Founded,
     Hello,
     Hurry,
     OldUsage,
@@ -36,6 +39,7 @@ from entlink.wire.records import Record
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY, NOTHING
 
 Batch = recording.Batch[Record, recording.Note]
+Reply = Stored | Founded | Copies
 FULL_BACKLOG = 20_000
 """With so many records waiting, it is time to commit."""
 _TWIN = "", 0
@@ -52,14 +56,17 @@ class Recorder:
         """Whether somebody waits for the next `commit`, or the backlog is full."""
         self._rows: list[Row] = []
         self._notes: list[tuple[NoteKey, Entries]] = []
-        self._spans: list[Span | OldUsage] = []
+        self._spans: list[tuple[str, Span | OldUsage]] = []  # each after its node
         self._lone: dict[str, dict[str, Span]] = {}  # by node and link
         self._repeats = Repeats()
         self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
         self._questions = Questions(store)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
+        self._founded: dict[tuple[str, str], Founded] = {}  # by node and link
+        self._name = ""
+        self._awaits_twin = False
         self._hurries = 0
-        self._answered: dict[str, tuple[int, int]] = {}  # by link, a span's `hurry` and its end
+        self._answered: dict[str, tuple[int, int]] = {}  # a span's `hurry`, and its `Proof`
         self._warned: set[str] = set()
 
     # Nodes
@@ -68,7 +75,7 @@ class Recorder:
         """The first line of a new connection."""
         self.forget(node)
         self._repeats = Repeats()  # The store may have lost them.
-        cursors, self._links[node] = self._cursors(node), {}
+        cursors, self._links[node], self._name = self._cursors(node), {}, recorder
         return Hello(recorder, token, cursors)
 
     def forget(self, node: str) -> None:
@@ -94,7 +101,7 @@ class Recorder:
         self.backlog += 1 + len(message.finished) + len(message.open) + len(message.notes)
         self.is_urgent |= bool(message.hurried) or self.backlog >= FULL_BACKLOG
 
-    def commit(self, now_s: int, *, is_filling: bool = False) -> list[tuple[str, Stored | Copies]]:
+    def commit(self, now_s: int, *, is_filling: bool = False) -> list[tuple[str, Reply]]:
         """Store all that has been received in one transaction. Returns what to send to whom."""
         batches = [(node, batch) for node, each in self._unconfirmed.items() for batch in each]
         self._unconfirmed.clear()
@@ -104,18 +111,22 @@ class Recorder:
             with self._writing(now_s) as writer:
                 writer.db.put(tables.CURSORS, [(*key, each.cursor) for key, each in last.items()])
         awaited = dict.fromkeys((node, each.worker) for node, each in batches if not each.can_wait)
-        replies: list[tuple[str, Stored | Copies]]
+        replies: list[tuple[str, Reply]]
         replies = [(node, Stored(worker, last[node, worker].number)) for node, worker in awaited]
+        replies += [
+            (node, each) for (node, _), each in self._founded.items() if node in self._links
+        ]
+        self._founded.clear()
         replies += self._questions.answer(now_s, is_filling=is_filling)
         self.is_urgent = self._questions.are_waiting
         return replies
 
-    def take_lone_spans(self) -> list[Span]:
+    def take_lone_spans(self) -> list[tuple[str, Span]]:
         """Give them to `believe` only on later proof that no node has been replaced unbeknown."""
-        spans, self._lone = [span for each in self._lone.values() for span in each.values()], {}
-        return spans
+        lone, self._lone = self._lone, {}
+        return [(node, span) for node, each in lone.items() for span in each.values()]
 
-    def believe(self, spans: list[Span]) -> None:
+    def believe(self, spans: list[tuple[str, Span]]) -> None:
         self._spans += spans
 
     def hurry(self, links: Collection[str] | None = None) -> tuple[int, list[tuple[str, Hurry]]]:
@@ -125,7 +136,7 @@ class Recorder:
         return self._hurries, [(node, Hurry(self._hurries, own)) for node, own in asked if own]
 
     def proof(self, ref: int) -> dict[str, int]:
-        """The end of each link's stored span that was cut after the `Hurry` of this `ref`."""
+        """The `Proof` of the stored spans that were cut after the `Hurry` of this `ref`."""
         return {link: ms for link, (hurry, ms) in self._answered.items() if hurry >= ref}
 
     def _among(self, node: str, links: Collection[str] | None) -> list[str]:
@@ -141,6 +152,18 @@ class Recorder:
         with self._writing(now_s) as writer:
             feed.take(writer, changes, self._repeats)
             writer.db.put(tables.CURSORS, [(*_TWIN, changes.feed.encode())])
+
+    def await_twin(self) -> None:
+        """The twin may know of earlier times of a link than the link's own ends do."""
+        self._awaits_twin = True
+
+    def note_in_step(self, now_s: int) -> None:
+        """The store has all that its twin has, or it has no twin."""
+        if self._awaits_twin:
+            with self._writing(now_s) as writer:
+                for known in writer.known(self.store.known()).values():
+                    known.is_from_start = True
+        self._awaits_twin = False
 
     def keep_house(self, now_s: int) -> bool:
         """Call it every few seconds, and again soon if it returns true."""
@@ -171,12 +194,12 @@ class Recorder:
                 said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
             self._notes += (each for each in said if self._is_own(node, each[0][2]))
             if isinstance(note, OldUsage) and self._is_own(node, note.link):
-                self._spans.append(note)
+                self._spans.append((node, note))
         for span in (span for span in batch.spans if self._is_own(node, span.link)):
-            if span.is_alone and not span.is_removed:
+            if span.needs_belief:
                 self._lone.setdefault(node, {})[span.link] = span
             else:
-                self._spans.append(span)
+                self._spans.append((node, span))
 
     @contextmanager
     def _writing(self, now_s: int) -> Iterator[Writer]:
@@ -186,21 +209,37 @@ class Recorder:
         try:
             draft = self.store.draft(copies)
             with self.store.writing(now_s) as writer:
-                known = writer.known(each.link for each in spans)
+                known = writer.known(each.link for _, each in spans)
                 writer.add_rows(draft)
-                writer.add_notes(notes)
-                for each in spans:
+                for node, each in spans:
                     if isinstance(each, OldUsage):
                         known[each.link].add_old(each)
-                        continue
-                    until_ms = known[each.link].add_span(each, now_s)
-                    if each.hurry > self._answered.get(each.link, (0, 0))[0]:
-                        self._answered[each.link] = each.hurry, until_ms
+                    elif self._add_span(known[each.link], node, each, now_s):
+                        notes += counts.notes_of(each.link, each.counts)
+                writer.add_notes(notes)
                 yield writer
         except BaseException:
             self._repeats, self._lone, self._answered = Repeats(), {}, {}
             self._unconfirmed.clear()
             raise
+
+    def _add_span(self, known: Known, node: str, span: Span, now_s: int) -> bool:
+        """A span has only the counts that have changed, so it needs the one before it."""
+        connection = f"{self._name}/{node}"
+        if span.after_ms and span.after_ms != known.chains.get(connection):
+            if span.needs_belief:  # A later one has overtaken it.
+                return False
+            raise StoreError(self.store.db.place, f"it has lost what {node} had sent")
+        if not span.needs_belief:
+            known.chains[connection] = span.until_ms
+        taken = known.add_span(span, node, now_s)
+        known.is_from_start |= span.is_from_start or not self._awaits_twin
+        if known.is_from_start and not span.is_from_start and known.began_ms == span.began_ms:
+            self._founded[node, span.link] = Founded(span.link, span.began_ms)
+        for key, ms in (span.link, taken.until_ms), (end_of(span.link, node), taken.refusals_ms):
+            if span.hurry > self._answered.get(key, (0, 0))[0]:
+                self._answered[key] = span.hurry, ms
+        return True
 
 
 def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:

@@ -4,7 +4,7 @@ import zlib
 from operator import attrgetter
 from typing import Any, NamedTuple, get_args
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 from msgspec.structs import astuple, replace
 
 from entlink.link.history import rules
@@ -23,9 +23,18 @@ OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
 """The first five are in the order of `Figures`."""
 _MAX_WAIT_US = 1 << 40
 
+
+class _Request(Struct, array_like=True):
+    submitted: int | None
+    chance: float
+    terms: tuple[Any, ...]
+    series: int = 0
+    ordinal: int = 0
+
+
 _encode = msgpack.Encoder().encode
 _decode_record = msgpack.Decoder(Record).decode
-_decode_request = msgpack.Decoder(tuple[int | None, float, tuple[Any, ...]]).decode
+_decode_request = msgpack.Decoder(_Request).decode
 FULFILLED, _UNCONFIRMED = RecordedVerdict("fulfilled"), RecordedVerdict("unconfirmed")
 
 
@@ -61,7 +70,7 @@ class Row(NamedTuple):
     counted: bytes
     """The amount of it that an old usage sheet holds, if any."""
     request: bytes
-    """Its `submitted`, chance and terms."""
+    """Its `submitted`, chance, terms and place in its series."""
     record: bytes
     """It is empty for a plainly fulfilled stored order, of which no copy can have news."""
     change: int = 0
@@ -69,12 +78,12 @@ class Row(NamedTuple):
 
     @property
     def submitted(self) -> int | None:
-        return _decode_request(self.request)[0]
+        return _decode_request(self.request).submitted
 
     @property
     def chance_and_terms(self) -> tuple[float, Terms]:
-        _, chance, terms = _decode_request(self.request)
-        return chance, Terms(*terms)
+        request = _decode_request(self.request)
+        return request.chance, Terms(*request.terms)
 
     @property
     def is_plain(self) -> bool:
@@ -85,7 +94,8 @@ class Row(NamedTuple):
         """Whether old disks may have changed its final figures. A whole order's are the same."""
         if not self.doubted or self.phase == OPEN or self.hour == NO_HOUR:
             return False
-        return self.outcome != "fulfilled" or self.periods_due > 0
+        is_whole = self.outcome == "fulfilled" and not self.periods_due
+        return not is_whole and rules.may_be_old(_decode_record(self.record))
 
     @property
     def progress(self) -> tuple[bool, bool, bool, int, int]:
@@ -100,6 +110,12 @@ SUMMED = (
     "pairs, pairs_in_doubt, pairs_lost, booked_us, qubits, periods_due, periods_served, wait_us"
 )
 _grouped, _summed = (attrgetter(*each.split(", ")) for each in (GROUPED, SUMMED))
+
+
+def number_in(request: bytes) -> tuple[int, int]:
+    """The series and the ordinal of a row's order."""
+    found = _decode_request(request)
+    return found.series, found.ordinal
 
 
 def seal_of(group: tuple[object, ...]) -> int:
@@ -120,6 +136,7 @@ def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) ->
     is_sure = phase == FINISHED and record.admitted_ms and not record.both_ends_restarted
     reason = verdict.reason if verdict else record.failure if phase == FINISHED else None
     counted = None if record.admitted_ms else record.counted
+    number = (record.series, record.ordinal) if record.ordinal else ()
     node, app, _ = ticket.name.split("/", 2)
     return Row(
         NO_HOUR if record.hour is None else record.hour,
@@ -148,7 +165,7 @@ def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) ->
         0,
         0,
         _encode(counted.amount) if counted else b"",
-        _encode((record.submitted, record.chance, astuple(terms))),
+        _encode((record.submitted, record.chance, astuple(terms), *number)),
         b"" if is_prompt and is_sure and not is_merged else _encode(record),
     )
 
@@ -198,7 +215,7 @@ def record_of(row: Row) -> Record:
     """A plain row's is rebuilt, without its clients, bases and times on the link's clock."""
     if row.record:
         return _decode_record(row.record)
-    chance, terms = row.chance_and_terms
+    (chance, terms), (series, ordinal) = row.chance_and_terms, number_in(row.request)
     return Record(
         Ticket(row.name, row.receiver, terms, (), 1.0, row.app_id),
         chance,
@@ -216,4 +233,6 @@ def record_of(row: Row) -> Record:
         hour=None if row.hour == NO_HOUR else row.hour,
         admitted_ms=row.admitted_ms,
         decided_after_us=row.wait_us,
+        series=series,
+        ordinal=ordinal,
     )

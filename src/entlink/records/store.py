@@ -5,16 +5,16 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Self
 
-from msgspec import msgpack
-
 from entlink.model.names import may_name_an_order, origin_of
 from entlink.records import tables
 from entlink.records.continuity import Continuity
-from entlink.records.coverage import RECALLED_MS, Known, widened
+from entlink.records.coverage import RECALLED_MS, Known
 from entlink.records.database import Database, StoreError, Values, marks
+from entlink.records.former import decode_known
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
 from entlink.records.rows import LAPSED, OPEN, Row
 from entlink.records.sqlite import Sqlite
+from entlink.records.stretches import widened
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
 from entlink.records.urls import without_password
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
@@ -23,8 +23,6 @@ _KEPT_RUNS = 1000
 _REMEMBERED_NOTES = 8000
 RECENT_REFUSALS = 8
 """So many of each kind are kept for each day."""
-
-decode_known = msgpack.Decoder(Known).decode
 
 
 class _Memory:
@@ -139,6 +137,7 @@ class Writer:
         self.db = store.db
         self.counts = store.counts()
         self._counts_before = self.counts.copy()
+        self.counts["version"] = tables.VERSION
         self._now_s = now_s
         self._memory = memory
         if memory.as_of != self.counts["changes"] or len(memory.notes) > _REMEMBERED_NOTES:
@@ -168,8 +167,9 @@ class Writer:
         for before in (before for before, row in changes if row.two_outcomes):
             self.counts["two_outcomes"] += not (before and before.two_outcomes)
         for row in (row for _, row in changes if row.is_presumed):
-            known, hour = self._known[row.link], (row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS)
-            known.presumed = widened(known.presumed, (hour,))
+            known, at_ms = self._known[row.link], row.admitted_ms
+            times = (at_ms, at_ms + 1) if at_ms else (row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS)
+            known.presumed = widened(known.presumed, (times,))
         self.db.add(ORDERS, self._numbered(row for before, row in changes if not before))
         self.db.put(ORDERS, self._numbered(row for before, row in changes if before))
 

@@ -9,11 +9,11 @@ from typing import Any, Literal, NamedTuple
 
 from msgspec import msgpack
 
-from entlink.records import tables
+from entlink.records import frozen, tables
 from entlink.records.ahead import ReadAhead
 from entlink.records.database import Database, StoreError, marks
-from entlink.records.rows import GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
-from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET, Entries
+from entlink.records.rows import FINISHED, GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
+from entlink.records.tables import COUNTED, FROZEN, HOLDS, REFUSALS, SHEET, Entries
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
 from entlink.wire.usage import HOUR_S, HOURS_A_DAY, NOTHING, Amount, Figures
 
@@ -23,12 +23,15 @@ Part = Literal["usage", "levels"]
 LONGEST_WAIT = "longest_us"
 """Of the counts for service levels, only this one is not added up."""
 Progress = list[int]
-"""How far on some rows are. Their news only ever makes it greater."""
+"""How far on some rows are. Their news only ever makes it greater.
+
+It counts all, the ended and the decided, their pairs with the lost, those alone, and the finished.
+"""
 MAX_APART = 1000
 """A link's pruned hour keeps the sums of so many orders apart from those of the others."""
 
 _OTHERS = -1
-_UNDECIDED = "running", "unconfirmed", "failed_or_refused"
+UNDECIDED = "running", "unconfirmed", "failed_or_refused"
 _BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
     " ".join(f"WHEN wait_us <= {edge * 1000} THEN '{edge}'" for edge in WAIT_EDGES_MS),
     WAIT_BUCKETS[-1],
@@ -37,6 +40,7 @@ _GROUPS = f"""
     SELECT {GROUPED}, {{}}, superseded = 0 AND outcome <> 'refused' {{}},
         CASE WHEN opened IN {{}} THEN opened ELSE {_OTHERS} END,
         count(*), sum(seal - {SUMMED.replace(",", " -")}), max(wait_us),
+        sum(CASE WHEN phase = {FINISHED} THEN 1 ELSE 0 END),
         {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}, link
     FROM orders WHERE {{}} GROUP BY link, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12
 """
@@ -51,6 +55,19 @@ class Sums(NamedTuple):
         return zlib.compress(tables.encode(self.usage)), zlib.compress(tables.encode(self.levels))
 
 
+class Held(NamedTuple):
+    """What the store has of the orders of a link's hour, in rows and frozen sums together."""
+
+    parts: dict[int, tuple[Progress, Sums]]
+    """For each stamp of `apart`, and for `_OTHERS`."""
+    progress: Progress
+    apart: list[int]
+    has_frozen: bool = False
+    runs: Sequence[frozen.Run] = ()
+    is_whole: bool = True
+    """It is false if the sums may lack something that no count would show."""
+
+
 _decode_usage = msgpack.Decoder(list[tuple[Account, Amount]]).decode
 _decode_levels = msgpack.Decoder(list[tuple[Account, dict[str, int]]]).decode
 
@@ -62,7 +79,7 @@ def _unpacked(usage: bytes, levels: bytes, only: Part | None = None) -> Sums:
     )
 
 
-def _stored(source: ReadAhead, link: str, hours: int, first: int, end: int) -> list[Any]:
+def stored(source: ReadAhead, link: str, hours: int, first: int, end: int) -> list[Any]:
     """The first hour and the two parts of each period of this length."""
 
     def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
@@ -73,9 +90,10 @@ def _stored(source: ReadAhead, link: str, hours: int, first: int, end: int) -> l
     return source.rows((hours, first, end), link, fetch)
 
 
-def _notes(source: ReadAhead, hour: int, link: str, *kinds: int) -> list[Any]:
+def notes_of(source: ReadAhead, hour: int, link: str, *kinds: int) -> list[Any]:
     def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
-        keys = [(kind, hour, each) for each in links for kind in (FROZEN, HOLDS, REFUSALS, SHEET)]
+        every = FROZEN, HOLDS, REFUSALS, SHEET, COUNTED
+        keys = [(kind, hour, each) for each in links for kind in every]
         return ((note[2], note) for note in source.db.find(tables.NOTES, keys))
 
     return [note for note in source.rows("notes", link, fetch, hour) if note[0] in kinds]
@@ -105,10 +123,15 @@ def together(parts: Iterable[Sums]) -> Sums:
 
 
 def _of_rows(
-    source: ReadAhead, hour: int, link: str, part: Part, apart: list[int]
+    source: ReadAhead,
+    hour: int,
+    link: str,
+    part: Part,
+    apart: list[int],
+    stamps: frozen.Stamps | None = None,
 ) -> dict[int, tuple[Progress, Sums]]:
     """The sums of each order with one of these stamps, and of `_OTHERS`. `usage` needs no waits."""
-    db, found = source.db, {_OTHERS: ([0] * 5, Sums([], []))}
+    db, found = source.db, {_OTHERS: _nothing()}
     only, values = "", list[object]()
     if finished := _finished_in_sheet(source, hour, link):
         only = (
@@ -121,20 +144,23 @@ def _of_rows(
         # Without the bounds, PostgreSQL may read the whole hour.
         where = f"hour = ? AND link BETWEEN ? AND ? AND link IN {marks(len(links))}"
         chosen = hour, min(links), max(links), *links
-        sql = _GROUPS.format(waits, only, marks(len(apart)), where)
-        groups = db.run(sql, *values, *apart, *chosen)
+        groups = []
+        for condition, ranges in [("true", [])] if stamps is None else frozen.among(stamps):
+            sql = _GROUPS.format(waits, only, marks(len(apart)), f"{where} AND {condition}")
+            groups += db.run(sql, *values, *apart, *chosen, *ranges)
         db.check_whole(tables.ORDERS, where, *chosen)
         return ((group[-1], group[:-1]) for group in groups)
 
-    for group in (ReadAhead(db) if finished or apart else source).rows(part, link, fetch, hour):
+    is_special = finished or apart or stamps is not None
+    for group in (ReadAhead(db) if is_special else source).rows(part, link, fetch, hour):
         account, (outcome, reason, counted, _, bucket, is_billed, stamp) = group[:5], group[5:12]
-        count, seals, longest_us = group[12:15]
-        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[15:]
+        count, seals, longest_us, filed = group[12:16]
+        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[16:]
         if seals != count * seal_of(group[:9]):
             raise StoreError(db.place, "some rows do not match their checksums", is_damage=True)
-        progress, sums = found.setdefault(stamp, ([0] * 5, Sums([], [])))
-        ended, decided = count * (outcome != "running"), count * (outcome not in _UNDECIDED)
-        progress[:] = map(add, progress, (count, ended, decided, pairs + lost, lost))
+        progress, sums = found.setdefault(stamp, _nothing())
+        ended, decided = count * (outcome != "running"), count * (outcome not in UNDECIDED)
+        progress[:] = map(add, progress, (count, ended, decided, pairs + lost, lost, filed))
         if not is_billed or hour == NO_HOUR:
             continue
         orders = (count * (outcome == each) for each in OUTCOMES[:5])
@@ -150,50 +176,68 @@ def _of_rows(
     return found
 
 
+def _nothing() -> tuple[Progress, Sums]:
+    return [0] * 6, Sums([], [])
+
+
 def _progress(found: dict[int, tuple[Progress, Sums]]) -> Progress:
     return list(added([tuple(progress) for progress, _ in found.values()]))
 
 
-def _frozen(source: ReadAhead, hour: int, link: str) -> tuple[Entries, list[int]]:
-    """The hour's `FROZEN` note, and the stamps of the orders that it has apart."""
-    notes = _notes(source, hour, link, FROZEN)
-    entries = tables.entries_of(notes[0][4]) if notes else {}
-    return entries, entries[_OTHERS][3] if entries else []
+def _frozen(source: ReadAhead, hour: int, link: str) -> Held | None:
+    """What the hour's `FROZEN` note has. Format 1 had no runs, and took all rows for finished."""
+    if not (notes := notes_of(source, hour, link, FROZEN)):
+        return None
+    entries = tables.entries_of(notes[0][4])
+    apart, *rest = entries[_OTHERS][3:]
+    runs, is_whole = rest or ([frozen.EVERY_ORDER], True)
+    parts = {
+        stamp: ([*progress, progress[0]][:6], _unpacked(usage, levels))
+        for stamp in (_OTHERS, *apart)
+        for progress, usage, levels, *_ in [entries[stamp]]
+    }
+    return Held(parts, parts[_OTHERS][0], apart, True, [*map(frozen.Run._make, runs)], is_whole)
 
 
-def unsettled(db: Database, hour: int, link: str) -> list[int]:
-    """The stamps of the orders that still await news, but at most one more than `MAX_APART`."""
-    awaits = f"superseded = 0 AND (outcome IN {_UNDECIDED} OR pairs_in_doubt > 0)"
-    sql = f"SELECT opened FROM orders WHERE hour = ? AND link = ? AND {awaits} ORDER BY 1 LIMIT ?"
-    return [opened for (opened,) in db.run(sql, hour, link, MAX_APART + 1)]
-
-
-def to_freeze(db: Database, hour: int, link: str, stamps: list[int]) -> Entries:
-    """A `FROZEN` note of the rows. It has these orders apart, so that their news can count."""
-    _, earlier = _frozen(source := ReadAhead(db), hour, link)
-    apart = [*dict.fromkeys(earlier + stamps)][:MAX_APART]
-    found = _of_rows(source, hour, link, "levels", apart)
-    entries = {stamp: [far, *together([sums]).packed()] for stamp, (far, sums) in found.items()}
-    return entries | {_OTHERS: [_progress(found), *entries[_OTHERS][1:], apart]}
-
-
-def _of_orders(source: ReadAhead, hour: int, link: str, part: Part) -> tuple[int, list[Sums]]:
-    """How many rows were read, and their sums or the frozen ones, whichever are further on."""
-    frozen, apart = _frozen(source, hour, link)
+def _held(source: ReadAhead, hour: int, link: str, part: Part, unsettled: list[int]) -> Held:
+    """The frozen sums with the rows that they lack, or the rows alone if those are as far on."""
+    earlier = _frozen(source, hour, link) or Held({}, [], [])
+    apart = [*dict.fromkeys(earlier.apart + unsettled)][:MAX_APART]
     found = _of_rows(source, hour, link, part, apart)
-    progress = _progress(found)
-    sums = {stamp: each for stamp, (_, each) in found.items()}
-    if frozen and frozen[_OTHERS][0] > progress:  # Rows that came again are among the frozen.
-        sums[_OTHERS] = _unpacked(*frozen[_OTHERS][1:3])
-    for stamp in apart:
-        if stamp not in found or frozen[stamp][0] > found[stamp][0]:
-            sums[stamp] = _unpacked(*frozen[stamp][1:])
-    return progress[0], list(sums.values())
+    held = Held(found, _progress(found), [])
+    if earlier.has_frozen:
+        late = _of_rows(source, hour, link, part, apart, frozen.outside(earlier.runs))
+        if (progress := [*map(add, earlier.progress, _progress(late))]) > held.progress:
+            found = {stamp: found[stamp] for stamp in earlier.apart if stamp in found} | late
+            found[_OTHERS] = progress, together([earlier.parts[_OTHERS][1], late[_OTHERS][1]])
+            held = earlier._replace(parts=found, progress=progress)
+    for stamp in earlier.apart:
+        if stamp not in found or earlier.parts[stamp][0] > found[stamp][0]:
+            found[stamp] = earlier.parts[stamp]
+    return held._replace(apart=sorted(found.keys() - {_OTHERS}))
+
+
+def to_freeze(db: Database, hour: int, link: str) -> Held:
+    """It has the orders that await news apart, so that their news can count."""
+    awaits = f"outcome IN {UNDECIDED} OR pairs_in_doubt > 0 OR {tables.UNFINISHED}"
+    sql = f"SELECT opened FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND ({awaits})"
+    unsettled = [opened for (opened,) in db.run(f"{sql} ORDER BY 1", hour, link)]
+    held = _held(ReadAhead(db), hour, link, "levels", unsettled)
+    is_whole = held.is_whole and (len(held.apart) < MAX_APART or {*unsettled} <= {*held.apart})
+    return held._replace(runs=frozen.runs_of(db, hour, link, held.runs), is_whole=is_whole)
+
+
+def frozen_note(held: Held) -> Entries:
+    entries = {
+        stamp: [far, *together([sums]).packed()] for stamp, (far, sums) in held.parts.items()
+    }
+    rest = held.apart, [list(run) for run in held.runs], held.is_whole
+    return entries | {_OTHERS: [held.progress, *entries[_OTHERS][1:], *rest]}
 
 
 def _finished_in_sheet(source: ReadAhead, hour: int, link: str) -> list[int]:
     """The `opened` of each order that old disks have open, and later ones had counted."""
-    notes = _notes(source, hour, link, SHEET)
+    notes = notes_of(source, hour, link, SHEET)
     sheet = {key: value for note in notes for key, value in tables.entries_of(note[4]).items()}
 
     def is_counted(flow: str, receiver: str, part: int, opened: int) -> bool:
@@ -206,8 +250,8 @@ def _finished_in_sheet(source: ReadAhead, hour: int, link: str) -> list[int]:
 
 def of_hour(source: ReadAhead, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:
     """How many orders were read, and the sums with all notes."""
-    (count, orders), noted = _of_orders(source, hour, link, part), Sums([], [])
-    for kind, *_, data, _ in _notes(source, hour, link, HOLDS, REFUSALS, SHEET):
+    held, noted = _held(source, hour, link, part, []), Sums([], [])
+    for kind, *_, data, _ in notes_of(source, hour, link, HOLDS, REFUSALS, SHEET):
         for key, value in tables.entries_of(data).items():
             if kind == HOLDS:
                 noted.usage.append((key, Figures(held_us=value[1], qubits_untimed=-value[0])))
@@ -217,10 +261,10 @@ def of_hour(source: ReadAhead, hour: int, link: str, part: Part = "levels") -> t
             elif kind == SHEET and tuple(value[1]) != NOTHING:
                 node, _, app = key[0].partition("/")
                 noted.usage.append(((node, app, NOBODY, key[1], NOBODY), tuple(value[1])))
-    for each in orders:
+    for _, each in held.parts.values():
         noted.usage.extend(each.usage)
         noted.levels.extend(each.levels)
-    return count, noted
+    return held.progress[0], noted
 
 
 def noted_until(db: Database, kind: int, now_s: int) -> int:
@@ -243,17 +287,17 @@ def read(
     source: ReadAhead, link: str, hours: range, part: Part, stale: list[int], *, is_hourly: bool
 ) -> Iterator[tuple[int, Sums]]:
     """The link's sums in the order of their first hours. A whole day may come as one."""
-    stored = partial(_stored, source, link)
+    kept = partial(stored, source, link)
     start = -(-hours.start // HOURS_A_DAY) * HOURS_A_DAY
     stop = hours.stop // HOURS_A_DAY * HOURS_A_DAY
     if is_hourly or start >= stop:
-        found = stored(1, hours.start, hours.stop)
+        found = kept(1, hours.start, hours.stop)
     else:
         days = {hour - hour % HOURS_A_DAY for hour in stale if start <= hour < stop}
-        found = [day for day in stored(HOURS_A_DAY, start, stop) if day[0] not in days]
+        found = [day for day in kept(HOURS_A_DAY, start, stop) if day[0] not in days]
         edges = (hours.start, start), (stop, hours.stop)
         for first, end in *edges, *((day, day + HOURS_A_DAY) for day in days):
-            found += stored(1, first, end) if first < end else []
+            found += kept(1, first, end) if first < end else []
     packed = {each[0]: each[1:] for each in found} | {h: None for h in stale if h in hours}
     for hour, data in sorted(packed.items()):
         sums = _unpacked(data[0], data[1], part) if data else of_hour(source, hour, link, part)[1]
@@ -266,8 +310,8 @@ def refresh(db: Database, link: str, hours: list[int]) -> int:
     hourly = [(link, 1, hour, *together([sums]).packed()) for hour, (_, sums) in computed.items()]
     db.put(tables.SUMS, hourly)
     for day in sorted({hour - hour % HOURS_A_DAY for hour in hours}):
-        stored = _stored(ReadAhead(db), link, 1, day, day + HOURS_A_DAY)
-        sums = together(_unpacked(*each[1:]) for each in stored)
+        hours_kept = stored(ReadAhead(db), link, 1, day, day + HOURS_A_DAY)
+        sums = together(_unpacked(*each[1:]) for each in hours_kept)
         db.put(tables.SUMS, [(link, HOURS_A_DAY, day, *sums.packed())])
     db.run(f"DELETE FROM stale WHERE link = ? AND hour IN {marks(len(hours))}", link, *hours)
     return sum(orders for orders, _ in computed.values())

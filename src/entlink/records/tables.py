@@ -15,9 +15,9 @@ from msgspec import msgpack
 from entlink.records.database import Table
 from entlink.records.rows import FINISHED, Row
 
-VERSION = 1
+VERSION = 2
 
-KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, WINDOWS = range(7)
+KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, WINDOWS, COUNTED = range(8)
 """The kinds of note. Each but the first maps keys to values, of which the greater is right.
 
     KNOWN     a link's `Known`, with no hour
@@ -26,8 +26,9 @@ KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, WINDOWS = range(7)
     REFUSED   by day and requester: (ID, label, time, name) -> a `RefusedOrder`, only the newest
     SHEET     an old release's usage: (requester, receiver, part) -> (version, amount)
     FROZEN    the sums of pruned rows: an unsettled order's stamp -> (how far on it was, `Sums`),
-              and -1 -> (how far on all were, the others' `Sums`, those stamps)
+              and -1 -> (how far on all were, the others' `Sums`, those stamps, `Run`s, is whole)
     WINDOWS   by the hour of their end: (name, `opened`) -> (how far on it is, the `Window`)
+    COUNTED   what the link's spans have counted, as `counts.notes_of` puts it
 """
 
 

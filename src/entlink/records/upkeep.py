@@ -3,11 +3,13 @@
 import logging
 from collections import defaultdict
 
-from entlink.records import sums, tables
+from entlink.model.time import NEVER
+from entlink.records import counts, sums, tables
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, OPEN
 from entlink.records.store import Store, Writer
-from entlink.records.tables import FROZEN, HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS
+from entlink.records.stretches import within, without
+from entlink.records.tables import COUNTED, FROZEN, HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS
 from entlink.wire.usage import DAY_S, HOUR_MS, HOUR_S, HOURS_A_DAY, ROW_DAYS, SUM_DAYS
 
 _ORDERS_A_STEP = 20_000
@@ -42,6 +44,7 @@ def _refresh(store: Store, writer: Writer, now_s: int) -> bool:
         else:
             by_link[link].append(hour)
     for link, hours in by_link.items():
+        counts.refresh(db, link, hours)
         if (orders := orders + sums.refresh(db, link, hours)) > _ORDERS_A_STEP:
             break
     return bool(found)
@@ -89,12 +92,18 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
     db, link, pruned, steps = writer.db, "", 0, 0
     after = "SELECT link FROM orders WHERE hour = ? AND link > ? ORDER BY link LIMIT 1"
     while pruned < _ORDERS_A_STEP and steps < _HOURS_A_STEP and (link := db.one(after, hour, link)):
-        unsettled = sums.unsettled(db, hour, link)
-        is_open = len(unsettled) > sums.MAX_APART or hour in _hours_with_open_orders(writer, link)
-        if is_open and spares_open:
+        if (is_open := hour in _hours_with_open_orders(writer, link)) and spares_open:
             continue
-        writer.add_notes([((FROZEN, hour, link, ""), sums.to_freeze(db, hour, link, unsettled))])
-        writer.known([link])[link].note_pruned(hour, has_open_orders=is_open)
+        held = sums.to_freeze(db, hour, link)
+        if held.runs[0].series == 0:  # Nothing would show that it lacks an uncounted order.
+            known = writer.known([link])[link]
+            uncovered = without(((hour * HOUR_MS, (hour + 1) * HOUR_MS),), known.covered)
+            lacking = within(without(uncovered, known.holes()[1]), known.began_ms, NEVER)
+            is_covered = bool(known.covered) and not lacking
+            held = held._replace(is_whole=held.is_whole and is_covered and not is_open)
+        if spares_open and not held.is_whole:
+            continue
+        writer.add_notes([((FROZEN, hour, link, ""), sums.frozen_note(held))])
         pruned += db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link)
         db.run("DELETE FROM orders WHERE hour = ? AND link = ?", hour, link)
         steps += 1
@@ -105,12 +114,13 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
 
 
 def _drop_sums(store: Store, writer: Writer, now_s: int) -> bool:
-    db, kinds = writer.db, (HOLDS, REFUSALS, REFUSED, SHEET, FROZEN)
+    db, kinds = writer.db, (HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, COUNTED)
     if not (days := _old_days(writer, SUM_DAYS, now_s)):
         return False
     first, end = days[0] * HOURS_A_DAY, (days[0] + 1) * HOURS_A_DAY
     links = list(store.known())
-    of_links = f"FROM sums WHERE link IN {marks(len(links))} AND hours IN (1, {HOURS_A_DAY})"
+    lengths = counts.SHORT, 1, HOURS_A_DAY
+    of_links = f"FROM sums WHERE link IN {marks(len(links))} AND hours IN {lengths}"
     of_day = f"{of_links} AND hour >= {first} AND hour < {end}"
     had_sums = sorted({link for (link,) in db.run(f"SELECT link {of_day}", *links)})
     for known in writer.known(had_sums).values():

@@ -1,6 +1,6 @@
 """What the two ends of a link tell each other, besides the facts of `records`."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from entlink.hardware.device import Occupied, Stream
 from entlink.model.delays import Delay, Lag, Stalls
@@ -9,6 +9,7 @@ from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.model.windows import Window
 from entlink.wire.records import (
+    Counts,
     Covered,
     Doubt,
     Drains,
@@ -48,6 +49,7 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     is_current: bool = False
     """It knows that its disk is not old, even if it has restarted."""
     covered: Covered = Covered()
+    counts: Counts = field(default_factory=Counts)
 
 
 class Shelved(Struct, frozen=True, array_like=True, tag=63):

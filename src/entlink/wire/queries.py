@@ -66,6 +66,8 @@ class GetUsage(_Message):
     """A page ends with the link's period in which it reaches so many rows."""
     has_rows: bool = True
     """Without them it tells only what is known of each link, which takes far less work."""
+    with_refusals: bool = False
+    """What is known of each link must hold for its refusals too, as service levels need."""
 
 
 class UsageRow(Struct):
@@ -102,14 +104,16 @@ class Coverage(Struct):
     """These times are `incomplete`."""
     presumed: list[Period] = []
     unverified: list[Period] = []
-    """The time since `through_s`, if its ends have long been silent."""
+    """The link may have orders of these times that the store has yet to hear of."""
     misdated_days: list[int] = []
     """The days that were not asked for, and that only a wrong clock can have given orders."""
+    pruned: list[Period] = []
+    """The store may have only the usage of these times, so a list may lack their orders."""
 
 
 class UsageAnswer(_Message):
     links: list[Coverage]
-    """Those that begin on this page."""
+    """Those that begin on this page, and one that goes on if it is not `complete`."""
     rows: list[UsageRow]
     """By link, period, requester and receiver."""
     next: str | None = None
@@ -188,6 +192,8 @@ class OrdersAnswer(_Message):
     next: str | None = None
     refusal: "Refusal | None" = None
     """For `FindOrder`: the latest that is kept of that name."""
+    doubts: list[Coverage] = []
+    """For an application's `ListOrders`: the links of which the list may lack orders."""
 
 
 class ListWindows(_Message):

@@ -3,7 +3,7 @@
     recorder                      node
     Hello           ->
                     <-            Batch, Batch, ...     or Denied, and the end of the connection
-    Stored          ->
+    Stored, Founded ->
     Hurry           ->            (batches that answer it)
                     <-            AskOpen, AskName, Query
     Copies, Reply   ->
@@ -19,11 +19,12 @@ Times are milliseconds since 1970. A link's times are those of its lead's calend
 from typing import Any, Generic, TypeVar
 
 import msgspec
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 
 from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.time import NEVER
 from entlink.model.windows import Window
-from entlink.wire.records import Record
+from entlink.wire.records import Counts, Record
 from entlink.wire.usage import Gap, Row, RowKey
 
 FIRST_BYTE = b'"'
@@ -134,9 +135,10 @@ Note = Totals | OldUsage | WindowNote
 
 
 class Span(Struct, frozen=True, array_like=True):
-    """With this batch, the store has every order that the link admitted in this time.
+    """An end's mark: its counts have every order that the link admitted in this time.
 
-    The spans of both ends and of all times add up, and time in none of them is not `complete`.
+    It follows all that the end has of those. The spans of both ends and of all times add up. Time
+    is `complete` only within them, and only if the store holds as much as they count.
     """
 
     link: str
@@ -147,8 +149,8 @@ class Span(Struct, frozen=True, array_like=True):
     lost_ms: int
     """Orders may have been lost just before this time, unless it is 0.
 
-    A stretch between two spans is `incomplete` if it contains or ends at such a time, and otherwise
-    `presumed`. A new link cannot be told from one that lost both disks, so it has such a time too.
+    A stretch between two spans is `incomplete` if it contains or ends at such a time. A new link
+    cannot be told from one that lost both disks, so it has such a time too.
     """
     open: list[int]
     """The `opened` of each order from before `until_ms` that has not finished.
@@ -166,6 +168,20 @@ class Span(Struct, frozen=True, array_like=True):
     """The peer has not confirmed it, so it holds only if this end has not been replaced."""
     hurry: int = 0
     """The `ref` of the last `Hurry` on this connection that came before the span was cut."""
+    presumed_ms: int = NEVER
+    """From then until `since_ms`, the counts have every order unless both disks were old."""
+    refusals_ms: int = 0
+    """They have this end's refusals from before this time."""
+    counts: Counts = field(default_factory=Counts)
+    after_ms: int = 0
+    """Unless it is 0, `counts` has only what has changed since the span with this `until_ms`."""
+    is_from_start: bool = False
+    """The end is sure that the link had no order before `began_ms`."""
+
+    @property
+    def needs_belief(self) -> bool:
+        """Whether a store may take it only on proof that this end has not been replaced."""
+        return self.is_alone and not self.is_removed
 
 
 # From the recorder
@@ -188,6 +204,13 @@ class Stored(_Message):
 
     worker: int
     number: int
+
+
+class Founded(_Message):
+    """No store knows of any earlier time of this link than its span's `began_ms`."""
+
+    link: str
+    began_ms: int
 
 
 class Hurry(_Message):
@@ -304,7 +327,7 @@ class Query(_Message):
     body: bytes
 
 
-FromRecorder = Hello | Stored | Hurry | Copies | Reply
+FromRecorder = Hello | Stored | Founded | Hurry | Copies | Reply
 FromNode = Denied | Batch[Record, Note] | AskOpen | AskName | Query
 
 _pack, _quote = msgpack.Encoder().encode, msgspec.json.Encoder().encode

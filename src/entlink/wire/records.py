@@ -229,6 +229,11 @@ class Record(Struct, array_like=True):
     """The number of its ticket's book, if it was admitted on a ticket."""
     is_restored: bool = False
     """It stands for a ticket in doubt, on its holder's word. Clients know another `opened`."""
+    series: int = 0
+    ordinal: int = 0
+    """The `opened` of its series' first order, and its number in that series. See `Counts`."""
+    were_stops_planned: bool = False
+    """At each time when both ends restarted, one was sure that its disk was not old."""
 
     @property
     def granted(self) -> int:
@@ -287,6 +292,8 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """Finished orders are lost, as an end had yet to copy them. So a new history begins."""
     rests: bool = False
     """The link is drained, so its devices make no attempts, and its open orders wait."""
+    is_planned: bool = False
+    """It is cold, but an end has the very disk that it left in a clean stop."""
 
 
 class Drains(Struct, frozen=True, array_like=True, omit_defaults=True, tag=28):
@@ -514,7 +521,7 @@ class Uncopied(Struct, frozen=True, array_like=True):
 
 
 class Covered(Struct, frozen=True, array_like=True, tag=112):
-    """From when an end has filed, or still has open, every order of its link.
+    """From when an end has counted, or still has open, every order of its link.
 
     The times are on the link's calendar. The lead's next mark replaces each that is `NEVER`.
     """
@@ -523,15 +530,32 @@ class Covered(Struct, frozen=True, array_like=True, tag=112):
     began_ms: int = NEVER
     """The first mark that either end knows of."""
     missed_ms: int = 0
-    """This disk lacks some orders from before this time, which the peer's had."""
+    """This disk lacks some uncounted orders from before this time, which the peer's had."""
     lost_ms: int = 0
     """Both disks lack some from before this time."""
     cold_ms: int = 0
     """Both ends restarted just before this time, so both disks may have been old."""
+    counted_ms: int = NEVER
+    """An earlier release, which did not count, has admitted any orders before this time."""
+    founded_ms: int = 0
+    """The link surely had no order before this time. Two empty disks cannot tell by themselves."""
 
     def marked(self, ms: int) -> "Covered":
         times = astuple(self)
         return Covered(*(ms if at == NEVER else at for at in times)) if NEVER in times else self
+
+
+class Counts(Struct, array_like=True, tag=114):
+    """How much a link has recorded. Of two values with one key, the greater is right."""
+
+    series: dict[int, tuple[int, int, int]] = {}
+    """By `Record.series`: the `ordinal`, `opened` and `admitted_ms` of its last order."""
+    revised: dict[int, tuple[int, int, int]] = {}
+    """By `opened`, for filed orders with late news: the hour, 1 if it is decided, and its pairs."""
+    refused: dict[tuple[int, int], int] = {}
+    """By hour and `Totals.run`: how many orders this end has refused."""
+    since_ms: int = 0
+    """Series from before this time have been dropped."""
 
 
 class Marks(Struct, frozen=True, array_like=True, tag=21):

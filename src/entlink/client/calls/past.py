@@ -1,5 +1,6 @@
 """The calls that read an application's own rows from the record store."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from entlink.client.calls.base import BaseClient
@@ -11,10 +12,17 @@ from entlink.wire import client_messages as wire
 from entlink.wire.queries import Coverage, OrderRow, Per, UsageRow
 
 
-class OrderPage(NamedTuple):
+class _Page(NamedTuple):
     rows: list[OrderRow]
     next: str | None
     """The `after` of the next page. The last page has None."""
+
+
+class OrderPage(_Page):
+    """It unpacks to `rows` and `next`."""
+
+    doubts: Sequence[Coverage] = ()
+    """The links of which the list may lack orders: those that are not `complete`, or `pruned`."""
 
 
 class Usage(NamedTuple):
@@ -39,11 +47,14 @@ def past_orders(
     Times are whole hours, in seconds since 1970. Raises `StoreUnavailable` if no store answers.
     """
     scope = {"since_s": since_s, "until_s": until_s, "peer": peer, "newest_first": newest_first}
-    page = wire.PastOrders(0, [], after)
+    page, doubts = wire.PastOrders(0, [], after), dict[str, Coverage]()
     while not page.rows and page.next is not None:
         fields = {**scope, "after": page.next, "limit": limit}
         page = yield from _ask_store(client, wire.GetPastOrders, wire.PastOrders, fields)
-    return OrderPage(page.rows, page.next)
+        doubts |= {each.link: each for each in page.doubts}
+    found = OrderPage(page.rows, page.next)
+    found.doubts = [*doubts.values()]
+    return found
 
 
 def usage(
@@ -63,7 +74,8 @@ def usage(
             client, wire.GetOwnUsage, wire.OwnUsage, {**fields, "after": page.next}
         )
         whole.rows.extend(page.rows)
-        whole.links.extend(page.links)
+        again = {each.link for each in page.links}  # Another store may know less of it.
+        whole.links[:] = [*(each for each in whole.links if each.link not in again), *page.links]
     return whole
 
 

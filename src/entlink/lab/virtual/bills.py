@@ -9,6 +9,7 @@ from entlink.lab.virtual.recorder import COMMIT_NS
 from entlink.link.usage.amounts import plus
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import SECOND
+from entlink.records.coverage import Proof
 from entlink.wire.queries import (
     MAX_PAGE,
     Coverage,
@@ -43,13 +44,18 @@ def figures_of(row: UsageRow) -> Figures:
     return counts._replace(booked_us=booked_us, held_us=held_us, qubits_untimed=row.qubits_untimed)
 
 
-def bill(cluster: Cluster, store: int = 0, per: Per = "hour") -> Bill:
-    """The recorder first asks the nodes for all that they have, which takes a few seconds."""
+def proof_of(cluster: Cluster, store: int = 0) -> Proof:
+    """The recorder asks the nodes for all that they have, which takes a few seconds."""
     recorder = cluster.recorders[store]
     refs: list[int] = []
     recorder.post(lambda: refs.append(recorder.hurry()))
     cluster.run((ANSWER_PATIENCE_NS + COMMIT_NS) / SECOND + 0.1)
-    usage = recorder.ask(GetUsage(per=per), recorder.core.proof(refs[0]) if refs else {})
+    return recorder.core.proof(refs[0]) if refs else {}
+
+
+def bill(cluster: Cluster, store: int = 0, per: Per = "hour") -> Bill:
+    recorder = cluster.recorders[store]
+    usage = recorder.ask(GetUsage(per=per), proof_of(cluster, store))
     orders = recorder.ask(ListOrders(limit=MAX_PAGE))
     assert isinstance(usage, UsageAnswer) and isinstance(orders, OrdersAnswer), (usage, orders)
     assert usage.next is None and orders.next is None

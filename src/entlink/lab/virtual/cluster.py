@@ -93,6 +93,8 @@ class Cluster:
             RecorderProcess(name, self.nodes, loop, timing, self._rng(name))
             for name in map("recorder.{}".format, range(stores))
         ]
+        for recorder in self.recorders:
+            recorder.has_twin = stores > 1
         self._build(applications, policy, retention_s, checkpoint_bytes, processor)
         self._configs = {name: node.config for name, node in self.nodes.items()}
         clients = (*self.applications.values(), *self._operators.values())

@@ -16,6 +16,7 @@ from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.records.answers import answer
 from entlink.records.coverage import Proof
+from entlink.records.database import StoreError
 from entlink.records.recorder import Batch, Recorder
 from entlink.records.sqlite import Sqlite
 from entlink.records.store import Store
@@ -46,6 +47,9 @@ class RecorderProcess(Process):
         self.faults = 0
         """How many of those that are planned have yet to end."""
         self.skew_s = 0
+        self.has_twin = False
+        self._awaits_twin = False
+        """New stores are in step, and one that has stopped is so only after `take_from`."""
         self.watch: Callable[[NodeProcess, Batch], None] = lambda *_: None
         """It sees each batch as it is read."""
         self.core: Recorder
@@ -83,6 +87,8 @@ class RecorderProcess(Process):
         while isinstance(changes := twin.ask(self.core.ask_twin()), Changes):
             self.core.take_from_twin(changes, self.wall_s)
             if not changes.has_more:
+                self.core.note_in_step(self.wall_s)
+                self._awaits_twin = False
                 break
 
     def backup(self) -> bytes:
@@ -106,8 +112,11 @@ class RecorderProcess(Process):
 
     def _boot(self) -> None:
         self.core, self._commit_at = Recorder(self.store), NEVER
+        if self._awaits_twin:
+            self.core.await_twin()
 
     def _die(self) -> None:
+        self._awaits_twin = self.has_twin
         for stream in list(self._streams):
             self._hang_up(stream)
 
@@ -140,8 +149,13 @@ class RecorderProcess(Process):
             self._commit_at = NEVER
             yield self.timing.sync.draw(self.rng) + sum(self.slow_commits_ns)
             self.core.believe(self.core.take_lone_spans())  # It follows every move at once.
-            for node, reply in self.core.commit(self.wall_s):
-                self._tell(node, reply)
+            try:
+                for node, reply in self.core.commit(self.wall_s):
+                    self._tell(node, reply)
+            except StoreError:  # The store has gone back, so the nodes must start over.
+                self._die()
+                self.store = Store(self.store.db, self.rng.getrandbits(62), self.store.max_bytes)
+                self._boot()
         for stream, (name, process) in list(self._streams.items()):
             if self._nodes[name] is not process:
                 self._hang_up(stream)

@@ -28,6 +28,7 @@ from entlink.link.history.owners import Owners
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.link.tickets.shelf import Shelf
+from entlink.link.usage.counting import Counting
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.names import ends_of, origin_of
@@ -41,6 +42,7 @@ from entlink.wire.records import (
     BookAddressed,
     BooksClosed,
     Change,
+    Counts,
     Covered,
     Doubts,
     Drains,
@@ -103,6 +105,7 @@ class Book(metaclass=Slotted):
         self.removed = Removed()
         self.paired = Paired()
         self.covered = Covered()
+        self.counting = Counting()
         self.bequeathed: Bequeathed | None = None
         """It matters only at a start, so no checkpoint keeps it."""
         self.drains = Drains()
@@ -256,7 +259,10 @@ class Book(metaclass=Slotted):
                 self.paired = entry
             case Covered():
                 self.covered = entry
+            case Counts():
+                self.counting.merge(entry)
             case Spooled(body):
+                self.counting.filed(_decode(body))
                 self._ledger.file(storage.ArchivedOrder.note(self.link, body))
             case Bequeathed():
                 self.bequeathed = entry
@@ -284,7 +290,9 @@ class Book(metaclass=Slotted):
                 if cold or entry.after_loss:
                     self._descend(nonce, self._ancestry)
                 for record in (order.record for order in self.open.values()) if cold else ():
-                    record.both_ends_restarted |= not (record.failure and record.verdict)
+                    if not (record.failure and record.verdict):
+                        is_planned = entry.is_planned and not rules.may_be_old(record)
+                        record.both_ends_restarted, record.were_stops_planned = True, is_planned
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
                 if entry.found:
                     self.apply(entry.found)
@@ -309,6 +317,8 @@ class Book(metaclass=Slotted):
             yield self.paired
         if self.covered != Covered():
             yield self.covered
+        if self.counting.counts != Counts():
+            yield self.counting.counts
         if self.drains.count:
             yield self.drains
         if strays := self.strays:
@@ -365,6 +375,7 @@ class Book(metaclass=Slotted):
             record = rules.merge(filed.record, record)
             if record == filed.record:
                 return None
+            self.counting.reopened(filed.record)
         return self._open(record)
 
     def _open(self, record: Record) -> LinkOrder:
@@ -381,6 +392,7 @@ class Book(metaclass=Slotted):
         self._ledger.file(
             storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
         )
+        self.counting.filed(record)
         if position > self._filed_through:
             self._filed_through = position
             self.untold.add(record)

@@ -108,12 +108,18 @@ class CatchUp:
             has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
             is_current=is_current or not restarted,
             covered=book.covered,
+            counts=book.counting.of_orders(),
         )
         channel.send(self._mine)
 
     @property
     def done(self) -> bool:
         return self._merged_here and self._merged_there
+
+    @property
+    def is_either_current(self) -> bool:
+        """Whether an end that has served the link knows that its disk is not old."""
+        return any(end and end.is_current and end.marks.epoch for end in (self._mine, self._theirs))
 
     @property
     def has_lost_history(self) -> bool:
@@ -184,25 +190,34 @@ class CatchUp:
         is_sure = mine.is_current or (book.removed.is_in_force and book.had_all_at_removal)
         losses = mine.covered.lost_ms, other.lost_ms  # An old disk may be from before one's mark.
         lost_ms = max((ms for ms in losses if 0 < ms < NEVER), default=max(losses))
-        self._cover(began_ms=min(mine.covered.began_ms, other.began_ms), lost_ms=lost_ms)
+        if theirs.counts != mine.counts:
+            self._save(theirs.counts)
+        began_ms = min(mine.covered.began_ms, other.began_ms)
+        counted_ms = min(mine.covered.counted_ms, other.counted_ms)
+        self._cover(began_ms=began_ms, lost_ms=lost_ms, counted_ms=counted_ms)
+        if other.founded_ms == began_ms:
+            self._cover(founded_ms=began_ms)
         if is_sure and (book.epoch or not theirs.marks.epoch):
             return
-        if not (theirs.is_current and theirs.marks.epoch):
+        if theirs.is_current and theirs.marks.epoch:  # Its counts reach as far back as it says.
+            self._cover(since_ms=max(other.since_ms, min(mine.covered.since_ms, counted_ms)))
+        else:
             self._cover(since_ms=NEVER)
         if not book.removed.is_in_force:
             self._cover(cold_ms=other.cold_ms if theirs.is_current else NEVER)
+        is_behind = mine.is_restored or theirs.marks.forgotten_through > book.last_stamp
         if mine.is_restored and theirs.is_restored:
             self._cover(lost_ms=NEVER)
-        elif mine.is_restored or theirs.marks.forgotten_through > book.last_stamp:
+        elif is_behind:
             self._note_missed()
         elif theirs.uncopied or mine.marks.lineage != theirs.marks.lineage:
-            self._cover(since_ms=NEVER)
+            self._cover(since_ms=max(book.covered.since_ms, counted_ms))
 
     def _note_missed(self) -> None:
-        """This end may never get some orders. Any that its peer had missed are then on no disk."""
-        assert self._theirs is not None
-        lost_ms = max(self._book.covered.lost_ms, self._theirs.covered.missed_ms)
-        self._cover(since_ms=NEVER, missed_ms=NEVER, lost_ms=lost_ms)
+        """This end may never get some orders, so it speaks only for those that are counted."""
+        covered = self._book.covered
+        since_ms = max(covered.since_ms, covered.counted_ms)
+        self._cover(since_ms=since_ms, missed_ms=covered.counted_ms)
 
     def _cover(self, **times: int) -> None:
         if (covered := replace(self._book.covered, **times)) != self._book.covered:

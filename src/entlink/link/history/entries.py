@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 
 from entlink.model.time import NEVER
 from entlink.wire.records import (
+    Counts,
     Covered,
     Drains,
     Fact,
@@ -116,7 +117,7 @@ class Spooled(Struct, frozen=True, array_like=True, tag=113):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled | EpochClosed
+    | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled | EpochClosed | Counts
 )  # fmt: skip
 """The log stores each entry with the name of its link."""
 

@@ -268,6 +268,7 @@ class Replica:
         """
         facts, record = self._received if pace is None else self._own, opened.record
         if pace is not None:
+            self.book.counting.number(record)
             self._channel.send(within or opened, pace)
         facts.count += 1
         facts.unsafe.append((facts.count, record.opened, opened))

@@ -151,10 +151,17 @@ def merge(one: Record, other: Record) -> Record:
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
     )
+    if merged.both_ends_restarted:
+        merged.were_stops_planned = not (may_be_old(one) or may_be_old(other))
     if one.revision == other.revision:  # A record from a disk of format 1 may lack some of these.
         merged.clock, merged.holder = one.clock or other.clock, max(one.holder, other.holder)
     _trim(merged)
     return with_later_pairs(merged, older)
+
+
+def may_be_old(record: Record) -> bool:
+    """Whether two old disks may have undone some of it."""
+    return record.both_ends_restarted and not record.were_stops_planned
 
 
 def with_later_pairs(record: Record, backup: Record) -> Record:

@@ -120,6 +120,8 @@ class Epochs:
         if is_first:
             end.tickets.judge(is_cold=catch_up.cold)
         self.current = self._new(cold=catch_up.cold and is_first)
+        if self.current.cold and catch_up.is_either_current:
+            self.current = replace(self.current, is_planned=True)
         if catch_up.has_lost_archive and is_first:
             self.current = replace(self.current, after_loss=True)
         if self._may_rest():

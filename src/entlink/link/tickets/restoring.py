@@ -29,6 +29,7 @@ def restore(end: End, wish: Restore, book: TicketBook, stamp: int, now: int) -> 
         record.deadline, record.clock = end.clock.at_least(now), end.clock.name
     record.admitted_ms = end.time_ms(now)
     record.hour = record.admitted_ms // HOUR_MS
+    end.book.counting.number(record)
     opened = OrderOpened(record)
     order = end.replica.publish(opened, Pace.LATER, Restored(opened))
     end.replica.publish(Decided(wish.name, wish.verdict), Pace.TWICE)

@@ -1,8 +1,8 @@
-"""What one end can tell a record store: its open orders, and the time whose orders it has.
+"""What one end can tell a record store: its open orders, and how many the link has had.
 
 Every few seconds the lead sends its time, which the follower echoes. The channel keeps its order,
 so both then have every order that was admitted before that time, and neither has been replaced.
-Each copies its open orders at that moment. The copies count once both disks have all facts so far,
+Each copies its counts and open orders at that moment. They hold once both disks have all so far,
 since a store that knew more than they do would take a power cut for two old disks.
 
 No order is acknowledged without either end. So an end that has had them all marks the time alone
@@ -11,7 +11,7 @@ while its peer is away. It may have been cut off and replaced, which only the re
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -20,12 +20,13 @@ from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.rules import has_lost_nothing
 from entlink.link.order import LinkOrder
+from entlink.link.usage.counting import news_since
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Marked, WantMark
 from entlink.wire.recording import Copies, OpenOrder, Span
-from entlink.wire.records import Record
+from entlink.wire.records import Counts, Record
 
 IDLE_MARK_NS = 60 * SECOND
 _MAX_UNSAFE = 8
@@ -51,6 +52,8 @@ class Audience:
     """Whether every store is connected, and has been sent the whole archive."""
     wake_at: int = NEVER
     """When to send them more."""
+    totals_at: int = 0
+    """When the refusals were last saved for them."""
     ask_about_open: Callable[[str, list[OpenOrder], bool, TakeCopies], None] = lambda *_: None
     """It asks every store about a link's orders, and perhaps windows, in place of any earlier."""
 
@@ -63,6 +66,16 @@ class Mark:
     is_urgent: bool
     is_echoed: bool
     is_alone: bool = False
+    taken_at: int = 0
+    counts: Counts = field(default_factory=Counts)
+
+
+@dataclass(slots=True)
+class Told:
+    """The last span on one connection that its store is sure to take, with all the counts."""
+
+    until_ms: int = 0
+    counts: Counts = field(default_factory=Counts)
 
 
 @dataclass(slots=True)
@@ -112,20 +125,46 @@ class Coverage:
         """The latest that the calendar showed at this time of the node's. It needs a `mark`."""
         return self._offset_ms + at // MS
 
-    def span(self, whole_ms: int, hurry: int) -> Span | None:
-        """The store has this end's `records`, and all that it has filed since `whole_ms`."""
-        covered, book = self._book.covered, self._book
-        if self.mark is None or covered.since_ms == NEVER:
+    def span(self, whole_ms: int, hurry: int, told: Told) -> Span | None:
+        """The store has been sent this end's `records`, and all that it has filed since `whole_ms`.
+
+        That time matters only for an earlier release's orders, which no count has.
+        """
+        covered, book, mark = self._book.covered, self._book, self.mark
+        if mark is None or covered.since_ms == NEVER:
             return None
-        since_ms = covered.since_ms if covered.since_ms <= self.mark.ms else self._early_ms
-        lost_ms = covered.lost_ms if covered.lost_ms <= self.mark.ms else 0
-        since_ms, lost_ms = max(since_ms, whole_ms), max(lost_ms, whole_ms)
-        if since_ms > self.mark.ms:
+        since_ms = max(covered.since_ms, mark.counts.since_ms)
+        since_ms = since_ms if since_ms <= mark.ms else self._early_ms
+        floor_ms = min(whole_ms, covered.counted_ms)
+        if (since_ms := max(since_ms, floor_ms)) > mark.ms:
             return None
-        still_open = [order.record.opened for order in self.records if self.is_open(order)]
-        times = since_ms, self.mark.ms, lost_ms
-        past = self.is_removed, covered.began_ms, covered.cold_ms
-        return Span(book.link, *times, still_open, *past, self.mark.is_alone, hurry)
+        lost_ms = covered.lost_ms if covered.lost_ms <= mark.ms else 0
+        counts = replace(mark.counts, refused=dict(book.counting.counts.refused))
+        span = Span(
+            book.link,
+            since_ms,
+            mark.ms,
+            lost_ms,
+            [order.record.opened for order in self.records if self.is_open(order)],
+            self.is_removed,
+            covered.began_ms,
+            covered.cold_ms,
+            mark.is_alone,
+            hurry,
+            presumed_ms=max(lost_ms, floor_ms, covered.missed_ms, counts.since_ms),
+            refusals_ms=mark.ms - max(mark.taken_at - self._audience.totals_at, 0) // MS,
+            counts=news_since(counts, told.counts),
+            after_ms=told.until_ms,
+            is_from_start=covered.founded_ms == covered.began_ms,
+        )
+        if not span.needs_belief:
+            told.until_ms, told.counts = mark.ms, counts
+        return span
+
+    def note_founded(self, began_ms: int = NEVER) -> None:
+        """The link had no order before this time, or by default before its first mark."""
+        if (covered := self._book.covered).began_ms == began_ms != covered.founded_ms:
+            self._replica.save(replace(covered, founded_ms=began_ms), urgent=True)
 
     def is_open(self, order: LinkOrder) -> bool:
         return self._book.open.get(order.name) is order
@@ -201,6 +240,7 @@ class Coverage:
             replica.make_safe(is_urgent=mark.is_urgent)
         if self._audience.is_present and len(self.unsafe) < 2 * _MAX_UNSAFE:
             records = {order: _encode(order.record) for order in self._book.open.values()}
+            mark.counts = self._book.counting.of_orders(order.record for order in records)
             self.unsafe.append(_Copies(replica.facts if records else (0, 0), records, mark))
             self.take_safe()
 
@@ -210,11 +250,12 @@ class Coverage:
         may_begin = covered.began_ms < NEVER or not self.is_removed
         if may_begin and (marked := covered.marked(mark.ms)) != covered:
             self._replica.save(marked, urgent=True)
-        elif mark.ms < covered.since_ms:
+        elif mark.ms < max(covered.since_ms, self._book.counting.counts.since_ms):
             self._early_ms = min(self._early_ms, mark.ms)
         offset_ms = mark.ms + passage_ms - now // MS
         self._offset_ms = max(self._offset_ms, offset_ms) if passage_ms else offset_ms
-        self._marked_at, self._marked_facts = now, self._replica.facts
+        mark.taken_at = self._marked_at = now
+        self._marked_facts = self._replica.facts
 
     # Without the peer
 
@@ -244,6 +285,7 @@ class Coverage:
                     records[order] = self._safe_part(order)
                 elif order.record.book or not (order.cancelled and self._replica.has_merged):
                     mark.ms = min(mark.ms, order.record.admitted_ms)  # It may not be refused.
+            mark.counts = self._book.counting.of_orders(order.record for order in records)
             self.unsafe.append(_Copies((0, 0), records, mark))
             self.take_safe()
 
@@ -257,6 +299,7 @@ class Coverage:
         admitted = Record(record.ticket, record.chance, record.opened, 0, 0, record.holder)
         admitted.submitted, admitted.counted = record.submitted, record.counted
         admitted.hour, admitted.admitted_ms = record.hour, record.admitted_ms
+        admitted.series, admitted.ordinal = record.series, record.ordinal
         return self.records.get(order) or _encode(admitted)
 
     # Copying

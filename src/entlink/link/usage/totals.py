@@ -66,8 +66,15 @@ class RunningTotals:
         refusals.latest.append((ticket, quote, now))
         return refusals
 
-    def take_news(self, wall_offset_ns: int) -> Totals | None:
-        """Those that have changed since the last call. The wall clock is ahead by this offset."""
+    def take_news(
+        self,
+        wall_offset_ns: int,
+        count_refusals: Callable[[str, int, int, int], None] | None = None,
+    ) -> Totals | None:
+        """Those that have changed since the last call. The wall clock is ahead by this offset.
+
+        `count_refusals` gets a link, an hour, the run and a number of new refusals.
+        """
         if not (self._new_holds or self._new_refusals):
             return None
         self._run = self._run or self._new_run()
@@ -84,6 +91,8 @@ class RunningTotals:
             key = link, latest[0].at_ms // HOUR_MS, flow, app_id, reason, cause
             count = self._refusals[key] = self._refusals.get(key, 0) + new.count
             news.refusals.append(RefusalTotal(*key, count, latest))
+            if count_refusals:
+                count_refusals(*key[:2], self._run, new.count)
         self._new_holds, self._new_refusals = {}, defaultdict(Refusals)
         if len(self._holds) + len(self._refusals) > MAX_TOTALS:
             self.clear()

@@ -76,8 +76,8 @@ class Past:
         except DecodeError:
             answer = None
         match answer:
-            case queries.OrdersAnswer(rows=rows, next=after):
-                connection.send(client.PastOrders(ref, rows, after))
+            case queries.OrdersAnswer(rows=rows, next=after, doubts=doubts):
+                connection.send(client.PastOrders(ref, rows, after, doubts))
             case queries.UsageAnswer(links, usage, after):
                 connection.send(client.OwnUsage(ref, usage, links, after))
             case queries.Failure(message, is_bad_question=True):

@@ -31,6 +31,7 @@ from entlink.wire.recording import (
     Copies,
     Copy,
     Denied,
+    Founded,
     Hello,
     Hurry,
     OpenOrder,
@@ -87,10 +88,12 @@ class Recording:
         self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
         host.audience.ask_about_open = self._ask_about_open
         self._is_named = self._marks_next = False
+        self._earlier_links: set[str] | None = None
 
     def configure(self, config: NodeConfig) -> None:
         stores = sorted({recorder.store for recorder in config.recorders.values()})
         self._backlogs.configure(stores)
+        self._note_new_links()
         self._host.audience.is_expected = bool(stores)
         if stores and not self._is_named:
             self._is_named = True
@@ -109,6 +112,13 @@ class Recording:
     @property
     def _stores(self) -> Set[str]:
         return self._backlogs.confirmed.keys()
+
+    def _note_new_links(self) -> None:
+        """A link that a running node gets for the first time cannot have had an order."""
+        earlier, self._earlier_links = self._earlier_links, {*self._links}
+        for name, end in self._ends.items() if earlier is not None else ():
+            if name not in (earlier or ()) and not (end.config.removals or end.config.is_removed):
+                end.coverage.note_founded()
 
     @property
     def _ends(self) -> dict[str, End]:
@@ -161,6 +171,9 @@ class Recording:
                     shipment.stored(number)
                     self._backlogs.confirm(caller.store, shipment.confirmed, now)
                     self._host.audience.wake_at = now
+            case Founded(link, began_ms), Shipment():
+                if link in self._links:
+                    self._links[link].end.coverage.note_founded(began_ms)
             case Hurry(ref, links), Shipment() as shipment:
                 self._save_totals(now)
                 for name in filter(self._links.get, self._links if links is None else links):
@@ -333,7 +346,12 @@ class Recording:
         self._host.audience.is_up_to_date = done >= self._stores
 
     def _save_totals(self, now: int) -> None:
+        def count(link: str, hour: int, run: int, more: int) -> None:
+            if link in self._links:
+                self._links[link].end.book.counting.refused(hour, run, more)
+
+        self._host.audience.totals_at = now
         if not self._stores:
             self._host.totals.clear()
-        elif totals := self._host.totals.take_news(self._host.wall_ns() - now):
+        elif totals := self._host.totals.take_news(self._host.wall_ns() - now, count):
             self._host.log.spool(totals)

@@ -11,7 +11,7 @@ from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.link.usage.calendar import TOLERANCE_NS
-from entlink.link.usage.coverage import Mark
+from entlink.link.usage.coverage import Mark, Told
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import Spool
@@ -39,6 +39,7 @@ class _Sent:
     """The spool's `missed_ns` on the link's calendar. A store would keep each new estimate."""
     hurry: int = 0
     """The last `Hurry` that a mark has followed."""
+    told: Told = field(default_factory=Told)
     has_windows: bool = False
 
 
@@ -169,7 +170,7 @@ class Shipment:
             if link in self._hurries:
                 self._add_hurried(batch, end, sent, now)
             if end.coverage.mark is not sent.mark:
-                self._add_span(batch, end, sent, now)
+                size += self._add_span(batch, end, sent, now)
         return size
 
     def _add_windows(self, batch: Batch[Raw, Raw], end: End, sent: _Sent) -> int:
@@ -194,7 +195,7 @@ class Shipment:
                 sent.records[order], size = body, size + len(body)
         return size
 
-    def _add_span(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
+    def _add_span(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> int:
         coverage, mark = end.coverage, end.coverage.mark
         if mark:
             whole_ms = coverage.latest_ms(now - self._spool.whole_for_ns)
@@ -203,7 +204,10 @@ class Shipment:
                 sent.missed_ns, sent.whole_ms = self._spool.missed_ns, whole_ms
         sent.mark = mark
         sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
-        batch.spans += filter(None, [coverage.span(sent.whole_ms, sent.hurry)])
+        if not (span := coverage.span(sent.whole_ms, sent.hurry, sent.told)):
+            return 0
+        batch.spans.append(span)
+        return len(msgpack.encode(span.counts))
 
     def _add_hurried(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
         waiting, mark = self._hurries[end.link], end.coverage.mark

@@ -128,20 +128,20 @@ class StoreClient:
         """With `fresh`, why each of these nodes may have records that the store lacks."""
         self.ahead_s: dict[str, int] = {}
         """With `fresh`, how far each of these parts' wall clocks is ahead of this machine's."""
-        self._layout, self._network, self._timeout_s = layout, network, timeout_s
+        self._layout, self.network, self._timeout_s = layout, network, timeout_s
         latest = None if layout.is_exported or network.takeover else network.incarnations
         wanted = None if links is None else [*links]
         self._refresh = Refresh(wanted, timeout_s, latest) if fresh else None
 
     async def ask(self, question: lines.Request, kind: type[T]) -> T:
         """Raises `NoStore` if no recorder answers, or a `NetworkError` for a bad question."""
-        if not self._network.recorders:
+        if not self.network.recorders:
             raise NoStore("the network has no record store until `entlink recorder add`")
         with suppress(NoStore):
             if self.recorder:
                 return await self.recorder.ask(question, kind)
         self.close()
-        called = await call_all(self._layout, self._network, self._timeout_s)
+        called = await call_all(self._layout, self.network, self._timeout_s)
         failures = {name: each for name, each in called.items() if isinstance(each, NoStore)}
         reached = [each for each in called.values() if isinstance(each, RecorderLine)]
         reached.sort(key=lambda at: (bool(at.health.trouble), at.health.is_filling))
@@ -163,13 +163,16 @@ class StoreClient:
     async def _freshen(self, chosen: RecorderLine, reached: list[RecorderLine]) -> None:
         """The recorders of one database each have some of the nodes."""
         if refresh := self._refresh:
-            store_of = {at: recorders.store_of(self._network, at.name) for at in reached}
+            store_of = {at: recorders.store_of(self.network, at.name) for at in reached}
             team = [at for at in reached if store_of[at] == store_of[chosen]]
             asked = (at.ask(refresh, Refreshed) for at in team)
             answers = await asyncio.gather(*asked, return_exceptions=True)
-            self.unanswered, proof = {}, dict.fromkeys(self._network.links, NEVER)
+            proof = dict.fromkeys(self.network.links, NEVER)
+            self.unanswered = dict.fromkeys(self.network.nodes, "its recorder does not answer")
             for at, each in zip(team, answers, strict=True):
                 if isinstance(each, Refreshed):
+                    for node in recorders.nodes_of(self.network, at.name):
+                        self.unanswered.pop(node, None)
                     self.unanswered |= each.unanswered
                     proof |= each.proof
                     self.ahead_s |= {part: s - int(time.time()) for part, s in each.wall_s.items()}

@@ -154,7 +154,7 @@ class Service:
                 for link, known in writer.known(core.store.known().keys() & links).items():
                     if known.covered and not known.latest.is_removed:
                         at_ms = max(1000 * now, known.through_ms + 1)
-                        known.add_span(Span(link, at_ms, at_ms + 1, at_ms, [], True), now)
+                        known.add_span(Span(link, at_ms, at_ms + 1, at_ms, [], True), "", now)
 
         while True:
             await asyncio.sleep(ORPHANS_EVERY_S)
@@ -253,7 +253,7 @@ class Service:
         if await self._is_still_filling():
             return msgpack.encode(Failure(_FILLING))
         proof = dict.fromkeys(links_at(node, self.settings.network.links), NEVER)
-        if self._shift and (isinstance(question, GetUsage) or not question.after):
+        if self._shift:
             refresh = Refresh([*(question.of.links or proof)], APPLICATIONS_PATIENCE_S)
             proof |= (await self._shift[0].hurry(refresh)).proof
         return await self.answer(question, proof, is_applications=True)

@@ -70,15 +70,18 @@ class Following:
         return self._in_step_s >= asked_s
 
     async def _follow(self) -> None:
+        await self._keeper.call(Recorder.await_twin)
         while True:
             self._is_wanted.clear()
             began_s = time.monotonic()
             try:
                 if self._settings.twin:
                     await self._fetch()
+                await self._keeper.call(lambda core: core.note_in_step(now_s()))
                 self._in_step_s, self.trouble = began_s, None
             except NetworkError as error:
                 self.trouble = str(error)
+                await self._keeper.call(Recorder.await_twin)
             self._tried_s = began_s
             retry_s = min(RETRY_S[0] + (self.lag_s or 0) / 10, RETRY_S[1])
             pause_s = FOLLOW_EVERY_S / max(1, (time.monotonic() - began_s) / BUSY_ROUND_S)

@@ -1,5 +1,7 @@
 """What the record store tells an application of its own past, through its node."""
 
+from msgspec import field
+
 from entlink.wire.client_messages.events import BaseEvent
 from entlink.wire.queries import Coverage, OrderRow, UsageRow
 
@@ -13,11 +15,13 @@ class PastOrders(BaseEvent):
     """By hour, link and admission. A page may be empty, and yet not be the last."""
     next: str | None = None
     """The `after` of the next page, if there is one."""
+    doubts: list[Coverage] = field(default_factory=list)
+    """The links of which the list may lack orders: those that are not `complete`, or `pruned`."""
 
 
 class OwnUsage(BaseEvent):
     ref: int
     rows: list[UsageRow]
     links: list[Coverage]
-    """What is known of each link that begins on this page."""
+    """What is known of each link that begins on this page. One that goes on can come again."""
     next: str | None = None

@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterator
 from math import ceil
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
 from entlink.lab.usage_check import disagreements, in_doubt_by
@@ -21,7 +23,8 @@ from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost, log_
 from entlink.lab.virtual.search.tickets import wrong_bills
 from entlink.model.names import ends_of, link_name, origin_of
 from entlink.model.tickets import parse_ticket
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
+from entlink.records.coverage import certainty
 from entlink.records.recorder import Batch
 from entlink.wire.queries import Certainty, Coverage
 from entlink.wire.usage import HOUR_NS
@@ -89,7 +92,7 @@ class RecordChecks:
             *wrong_bills(
                 self._cluster.history, found, old, has_true_times=not clocks_jump(self._case)
             ),
-            *self._check_states(found, lossy, store),
+            *self._check_states(found, lossy, store, fault),
             *self._check_rows(found, lossy, used_again),
             *self._check_figures(found, lossy),
         )
@@ -136,10 +139,16 @@ class RecordChecks:
     def _is_set_back(self, fault: str | None) -> bool:
         return fault in ("restored", "lost") and self._case.retention_s < self._cluster.now_s
 
-    def _check_states(self, found: Bill, lossy: list[str], store: int) -> Iterator[tuple[str, str]]:
+    def _check_states(
+        self, found: Bill, lossy: list[str], store: int, fault: str | None
+    ) -> Iterator[tuple[str, str]]:
         is_set_back = store > 0 and self._is_set_back(store_fault(self._case))
         for link in () if clocks_jump(self._case) else self._cluster.links:
-            state = found.links[link].state if link in found.links else "unavailable"
+            known = found.links.get(link) or Coverage(link, "unavailable")
+            if fault:  # Only its twin can rule out an earlier beginning.
+                later = [each for each in known.unverified if each[0] >= (known.since_s or 0)]
+                known = replace(known, unverified=later)
+            state = certainty(known, -NEVER, NEVER)
             sound = _sound_states(self._cluster, link, is_set_back=is_set_back)
             if link in self._in_doubt.values() and self._gaps_end_in_time(found.links.get(link)):
                 sound.add("incomplete")

@@ -1,0 +1,96 @@
+"""Compares what a store holds of a link's hour with what the link's spans have counted."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from entlink.records import frozen, sums, tables
+from entlink.records.ahead import ReadAhead
+from entlink.records.database import Database, marks
+from entlink.records.rows import LAPSED
+from entlink.records.tables import COUNTED, FROZEN, REFUSALS, Entries, NoteKey
+from entlink.wire.records import Counts
+from entlink.wire.usage import HOUR_MS
+
+_SERIES, _REVISED, _REFUSED = range(3)
+SHORT = 0
+"""In the table of sums, a row for so many hours says that its hour is short."""
+
+
+class Shortfall(NamedTuple):
+    of_orders: bool
+    of_refusals: bool
+
+
+def notes_of(link: str, counts: Counts) -> Iterator[tuple[NoteKey, Entries]]:
+    for first, (count, last, last_ms) in counts.series.items():
+        yield (COUNTED, last_ms // HOUR_MS, link, ""), {(_SERIES, first): [count, last]}
+    for opened, (hour, *progress) in counts.revised.items():
+        yield (COUNTED, hour, link, ""), {(_REVISED, opened): progress}
+    for (hour, run), count in counts.refused.items():
+        yield (COUNTED, hour, link, ""), {(_REFUSED, run): [count]}
+
+
+def shortfall(source: ReadAhead, hour: int, link: str) -> Shortfall:
+    counted: tuple[Entries, ...] = {}, {}, {}
+    refused, is_pruned = dict[int, int](), False
+    for kind, _, _, run, data, _ in sums.notes_of(source, hour, link, COUNTED, REFUSALS, FROZEN):
+        if kind == COUNTED:
+            for (what, key), value in tables.entries_of(data).items():
+                counted[what][key] = value
+        elif kind == REFUSALS:
+            refused[int(run, 16)] = sum(tables.entries_of(data).values())
+        else:
+            is_pruned = True
+    series, revised, refusals = counted
+    held = sums.to_freeze(source.db, hour, link) if is_pruned else None
+    if held and held.has_frozen:
+        has_orders = _are_frozen(held, series, revised)
+    else:
+        has_orders = _are_rows(source.db, hour, link, series, revised)
+    has_refusals = all(refused.get(run, 0) >= count for run, (count,) in refusals.items())
+    return Shortfall(not has_orders, not has_refusals)
+
+
+def _are_rows(db: Database, hour: int, link: str, series: Entries, revised: Entries) -> bool:
+    """No series has more rows than its count, so the totals tell. A lapsed row lacks its end."""
+    own, found = "FROM orders WHERE hour = ? AND link = ? AND", 0
+    for condition, values in frozen.among([(first, last) for first, (_, last) in series.items()]):
+        sql = f"SELECT count(*) {own} phase <> {LAPSED} AND {condition}"
+        found += db.one(sql, hour, link, *values)
+    if revised:
+        sql = f"SELECT opened, outcome, pairs {own} opened IN {marks(len(revised))}"
+        for opened, outcome, pairs in db.run(sql, hour, link, *revised):
+            if [int(outcome not in sums.UNDECIDED), pairs] < revised[opened]:
+                return False
+    return found >= sum(count for count, _ in series.values())
+
+
+def _are_frozen(held: sums.Held, series: Entries, revised: Entries) -> bool:
+    """Only an order that the sums have apart can have had news since."""
+    whole = {run.series: run.last for run in held.runs if run.first == 1}
+    if not held.is_whole or any(whole.get(key, 0) < count for key, (count, _) in series.items()):
+        return False
+    for opened in held.apart:
+        (_, _, decided, judged, lost, finished), _ = held.parts[opened]
+        if [decided, judged - lost] < revised.get(opened, []):
+            return False
+        if not finished and any(first <= opened <= last for first, (_, last) in series.items()):
+            return False
+    return True
+
+
+def refresh(db: Database, link: str, hours: list[int]) -> None:
+    """Store with these hours' sums whether they are short."""
+    of_hours = f"link = ? AND hours = {SHORT} AND hour IN {marks(len(hours))}"
+    db.run(f"DELETE FROM sums WHERE {of_hours}", link, *hours)
+    found = ((hour, shortfall(ReadAhead(db), hour, link)) for hour in hours)
+    db.put(tables.SUMS, [(link, SHORT, h, *map(bytes, each)) for h, each in found if any(each)])
+
+
+def short_hours(
+    source: ReadAhead, link: str, hours: range, stale: list[int]
+) -> dict[int, Shortfall]:
+    stored = sums.stored(source, link, SHORT, hours.start, hours.stop)
+    found = {hour: Shortfall(bool(orders), bool(refusals)) for hour, orders, refusals in stored}
+    found |= {hour: shortfall(source, hour, link) for hour in stale}
+    return {hour: each for hour, each in found.items() if any(each)}
