@@ -437,6 +437,8 @@ Handing stored pairs over, and the qubits that applications hold.
 
 Threads, signals, reconnecting, the examples and the qlink adapter.
 
+- [Calls that timed out locked their application out](abandoned-calls-keep-their-pairs.md)
+- [A repeat of a fulfilled ID was refused like a new order](refusal-hides-a-fulfilled-id.md)
 - [The guide's program kept pairs that its receiver discarded](guides-stream-keeps-lost-pairs.md)
 - [An `accept` on a broken connection never brought back a detached order](accept-while-offline-strands-order.md)
 - [Cancelling all tasks cut an `AsyncClient` off for good](async-close-at-shutdown-cancels-nothing.md)

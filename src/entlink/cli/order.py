@@ -101,7 +101,7 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
     try:
         order = _placed(client, peer, receiver, terms, args)
     except Refused as refusal:
-        printer.quote(refusal.quote, terms, refusal.order)
+        printer.quote(refusal.quote, terms, refusal.order, is_unsure=refusal.id_may_be_in_use)
         return 1
     except HeldElsewhere as known:
         could_take_over = terms.is_resumable and not (known.status.attended or args.take_over)

@@ -15,6 +15,7 @@ import msgspec
 from entlink.cli.errors import CommandError
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import MeasuredPair, StoredBlock, StoredPair
+from entlink.client.errors import ID_MAY_BE_IN_USE
 from entlink.client.events import Outcome
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Basis, X, Y, Z
@@ -41,7 +42,9 @@ class Printer:
     def say(self, kind: str, text: str, **fields: object) -> None:
         self._write([_json(kind, fields) if self._as_json else text])
 
-    def quote(self, quote: Quote, asked: Terms, order: str | None = None) -> None:
+    def quote(
+        self, quote: Quote, asked: Terms, order: str | None = None, *, is_unsure: bool = False
+    ) -> None:
         reason, cause = quote.reason, quote.cause
         verdict = f"refused: {label(reason, cause)}" if reason else "would be admitted"
         lines = [f"{verdict}, with a chance of {quote.chance:.4g}"]
@@ -55,8 +58,11 @@ class Printer:
             lines.append(f"  or ask for {offer.terms}{change} (chance {offer.chance:.4g})")
         if order:
             lines.append(f"  its name is {order}")
+        if is_unsure:
+            lines.append(f"  {ID_MAY_BE_IN_USE}")
+        fields = msgspec.structs.asdict(quote) | ({"id_may_be_in_use": True} if is_unsure else {})
         kind = "refused" if reason else "quote"
-        self.say(kind, "\n".join(lines), order=order, **msgspec.structs.asdict(quote))
+        self.say(kind, "\n".join(lines), order=order, **fields)
 
     def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:
         """Print an order's pairs and its outcome. Stored qubits are released at once."""

@@ -9,6 +9,8 @@ from entlink.model.orders import Quote, Reason
 from entlink.model.processor import Limit
 from entlink.wire.client_messages import Error, Status
 
+ID_MAY_BE_IN_USE = "its ID may be in use by an earlier order, so repeat the same ID later"
+
 
 class EntlinkError(Exception):
     """The base of every error that the client raises."""
@@ -81,8 +83,12 @@ class Refused(EntlinkError):
     free_start: datetime | None = None
     """For a window, the nearest start at which the link has room for it."""
 
-    def __init__(self, order: str, quote: Quote, peer: str | None = None) -> None:
+    def __init__(
+        self, order: str, quote: Quote, peer: str | None = None, *, id_may_be_in_use: bool = False
+    ) -> None:
         super().__init__(order, quote)
+        self.id_may_be_in_use = id_may_be_in_use
+        """The node cannot tell whether an earlier order has this ID. Repeat the same ID later."""
         self.peer = peer
         """For a group, the neighbour whose link gave the reason, if one did."""
         self.order = order
@@ -95,7 +101,8 @@ class Refused(EntlinkError):
         cause = f"the operator's limit: {self.quote.limit}, " if self.quote.limit else cause
         reason = f"{self.reason} on the link to {self.peer}" if self.peer else self.reason
         free = f"; it would fit from {self.free_start.isoformat()}" if self.free_start else ""
-        return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g}){free}"
+        note = f"; {ID_MAY_BE_IN_USE}" if self.id_may_be_in_use else free
+        return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g}){note}"
 
 
 class GroupFailed(EntlinkError):

@@ -159,6 +159,7 @@ class LiveOrder(Deciding, eq=False, kw_only=True):
         if not self.is_unanswered:
             self.end("failed", message.quote.reason, now)
             return
+        self.id_may_be_in_use = message.id_may_be_in_use
         self._decline(message.quote)
         is_cut_off = message.quote.reason is Reason.LINK_DOWN and not message.final
         if is_cut_off or message.needs_verdict:  # The order may have been admitted.

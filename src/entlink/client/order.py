@@ -78,6 +78,8 @@ class ClientOrder(Struct, eq=False):
     """The neighbours that may have another order of its ID, and could not be asked."""
     declined: Quote | wire.Status | None = None
     """The refusal, or what the node said of an order that is another client's."""
+    id_may_be_in_use: bool = False
+    """The node that refused it could not tell whether an earlier order has its ID."""
     outcome: Outcome | None = None
     voids: Voids = field(default_factory=Voids)
     context: Any = None

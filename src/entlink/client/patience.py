@@ -25,7 +25,7 @@ LONGEST_PAUSE_NS = 5 * SECOND
 """Room can come sooner than a link expects, as when an order is cancelled."""
 RETRY_GAP_NS = 10 * MS
 """Between the retries of all the lines that wait for the same links."""
-_LOOK_AGAIN_NS = 20 * MS
+_LOOK_AGAIN_NS, _ASK_AGAIN_NS = 20 * MS, SECOND
 _RECEIVERS_RETRY_MS = 20.0
 """No link can tell when a receiver will have room again, or will raise its limits."""
 _BACKOFF = 16
@@ -48,6 +48,12 @@ class Waiter:
     id: str | None = None
     window: str = ""
     is_cancelled: bool = False
+    is_placed: Callable[[], Tries[bool]] | None = None
+    """It asks the node whether an earlier order has the `id`, and sets the next two."""
+    is_heard: bool = False
+    """Whether the node has answered anything about this call."""
+    is_new: bool = False
+    """Whether the node has shown that no earlier order has the `id`."""
 
     def ensure_wanted(self, session: Session) -> None:
         session.ensure_open()
@@ -116,6 +122,7 @@ class Patience:
                     if refusal.reason is Reason.CANCELLED:  # It says nothing of an earlier order.
                         raise Unanswered(refusal.order, Reason.CANCELLED) from None
                     name, retry_ms = refusal.order, refusal.quote.retry_after_ms
+                    waiter.is_new |= not refusal.id_may_be_in_use
                     if refusal.reason is Reason.OVER_RECEIVER_LIMIT:
                         retry_ms = _RECEIVERS_RETRY_MS
                     if retry_ms is None:
@@ -132,9 +139,12 @@ class Patience:
                 least_ns = (self._clock() - first_refused) // _BACKOFF
                 yield from self._pause(session, waiter, max(int(retry_ms * MS), least_ns))
             name = name or session.name_of(waiter.id or session.lanes.made_up_id())
-            if line.refusal is _LONG_LINE and not session.connected:
+            may_be_repeat = waiter.id is not None and not waiter.is_new
+            is_unheard = may_be_repeat and waiter.is_placed and not waiter.is_heard
+            if is_unheard or (line.refusal is _LONG_LINE and not session.connected):
                 raise Unanswered(name, Reason.NODE_UNREACHABLE)
-            raise Refused(name, line.refusal.quote, line.refusal.peer)
+            quote, peer = line.refusal.quote, line.refusal.peer
+            raise Refused(name, quote, peer, id_may_be_in_use=may_be_repeat)
         finally:
             self.leave(waiter)
 
@@ -159,7 +169,11 @@ class Patience:
             self._retried_at.clear()
 
     def _await_turn(self, session: Session, line: _Line, waiter: Waiter, last: str) -> Tries[bool]:
-        """Returns whether it came in time. `last` names the try that was refused, if any was."""
+        """Returns whether it came in time. `last` names the try that was refused, if any was.
+
+        A repeat of an earlier order needs no room, and so no turn.
+        """
+        ask_at = 0
         while True:
             waiter.ensure_wanted(session)
             if (now := self._clock()) >= (until := waiter.last_try_at):
@@ -169,6 +183,13 @@ class Patience:
                 if session.connected and not (earlier and earlier.unrecorded):
                     return True
                 until = min(until, now + _LOOK_AGAIN_NS)
+            elif waiter.is_placed and not waiter.is_new:
+                if now >= ask_at:
+                    if (yield from waiter.is_placed()):
+                        return True
+                    ask_at = self._clock() + _ASK_AGAIN_NS
+                    continue
+                until = min(until, ask_at)
             yield waiter, until
 
     def _pause(self, session: Session, waiter: Waiter, pause_ns: int) -> Tries[None]:

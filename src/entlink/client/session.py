@@ -20,6 +20,7 @@ from entlink.client.questions import Question as Question
 from entlink.client.standing import StandingOrder
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
+from entlink.model.names import MADE_UP
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.system.lifeline import Lifeline
@@ -168,6 +169,9 @@ class Session(Conversation):
     def abandon(self, order: ClientOrder, now: int) -> None:
         """Give up placing it. Unlike `cancel`, this spares an earlier client's order of that ID."""
         (order := live(order)).give_up(Reason.CANCELLED, now)
+        order.read_to = 0  # Its measured pairs stay for a repeat, unless the node needs their room.
+        if order.chance is not None and MADE_UP in order.name:
+            order.forfeit(now)
         self._orders.review(order)
 
     def detach(self, order: ClientOrder, now: int, *, is_unseen: bool = False) -> None:

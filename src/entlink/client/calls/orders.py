@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import look_up, status_of
+from entlink.client.calls.questions import look_up
 from entlink.client.calls.waiting import (
     ASK_AGAIN_S,
     after,
@@ -193,8 +193,24 @@ def create(
         return attempt(terms, called)
     waiter = Waiter(((peer, receiver),), terms, called, id, window)
     if id is not None:
+        waiter.is_placed = partial(_is_placed, client, waiter)
         attempt = partial(_once_welcome, client, waiter, attempt)
     return in_line(client, waiter, attempt)
+
+
+def _is_placed(client: BaseClient, waiter: Waiter) -> Steps[bool]:
+    """Whether the node says that an earlier client has placed the call's ID."""
+    assert waiter.id is not None
+    session, ((peer, _),) = client.session, waiter.receivers
+    ref = session.ask_aside(wire.LookUp, now_ns(), order=session.name_of(waiter.id), peer=peer)
+    try:
+        status = yield from answer_to(client, ref, wire.Status, by=waiter.last_try_at)
+    except (NodeBusy, NodeUnreachable) as error:
+        waiter.is_heard |= isinstance(error, NodeBusy)
+        return False
+    waiter.is_heard = True
+    waiter.is_new |= status.state == "unknown"
+    return bool(status.opened)
 
 
 def _once_welcome(
@@ -223,11 +239,12 @@ def _once_welcome(
             )
             quote = (yield from answer_to(client, ref, wire.Quoted, by=by)).quote
             why = quote if quote.reason else why
-            if (yield from status_of(client, name, None, 0, by=by)).opened:
-                why = Quote(1.0)  # An earlier client has placed it.
+        if (yield from _is_placed(client, waiter)):
+            why = Quote(1.0)
     waiter.ensure_wanted(session)
     if why.reason:
-        raise Refused(name, why)
+        raise Refused(name, why, id_may_be_in_use=not waiter.is_new)
+    waiter.is_heard = True
     if submitted + _STALE_NS < (now := now_ns()) < by:
         terms, submitted = waiter.remainder(now)
     return (yield from attempt(terms, submitted))
@@ -278,7 +295,7 @@ def _place(
             status = yield from _caught_up_status(client, order.name)
             if is_same_call(status):
                 return (yield from _inherit(client, order, status, auto_ack))
-        raise Refused(order.name, order.declined)
+        raise Refused(order.name, order.declined, id_may_be_in_use=order.id_may_be_in_use)
     if order.declined:
         return (yield from _inherit(client, order, order.declined, auto_ack))
     if order.chance is None and order.outcome:

@@ -11,7 +11,7 @@ from entlink.link.line import last_call
 from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
-from entlink.model.names import flow_of
+from entlink.model.names import MADE_UP, flow_of
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
 from entlink.model.time import MS, SECOND
@@ -78,7 +78,8 @@ class Placing:
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
         elif earlier and not (earlier.connection and _is_retry(request, earlier.request)):
             # The first request's fate is not yet known, and this one may be made again.
-            connection.send(Refused(ticket.name, earlier.refusal))
+            is_own_id = MADE_UP not in ticket.name
+            connection.send(Refused(ticket.name, earlier.refusal, id_may_be_in_use=is_own_id))
         elif not earlier and (
             len(self.asked) >= MAX_OPEN_PER_LINK or count >= MAX_OPEN_PER_APPLICATION
         ):

@@ -5,7 +5,7 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from entlink.link.end import End
-from entlink.model.names import app_of, flow_of
+from entlink.model.names import MADE_UP, app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -148,6 +148,9 @@ class Tally:
             answer.final = connection.is_first_with(ticket.name, submitted)
         else:
             answer.needs_verdict = is_given_up
+        if MADE_UP not in ticket.name:
+            is_cut_off = is_given_up or quote.reason in (Reason.LINK_DOWN, Reason.CATCHING_UP)
+            answer.id_may_be_in_use = self._may_lack(ticket.name, is_cut_off=is_cut_off)
         connection.send(answer)
         self.answered(quote, now)
         if is_given_up:
@@ -170,6 +173,13 @@ class Tally:
         if not is_counted:
             self._totals.refused(self._link, flow, ticket, quote, now)
             self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
+
+    def _may_lack(self, name: str, *, is_cut_off: bool) -> bool:
+        """Whether there may be an order of this name that this end cannot answer for."""
+        book = self._end.book
+        if not self._end.replica.caught_up or book.may_lack(name):
+            return True
+        return (is_cut_off or book.has_gaps) and not book.has(name)
 
     def count_withheld(self, app: str, orders: int) -> None:
         """The application's client has repeated a refusal for `cpu` to so many orders."""

@@ -80,6 +80,8 @@ class Refused(BaseEvent):
     """With another reason: the node gave up waiting, and the order may have been admitted."""
     stands_ms: float = 0
     """As in `acknowledged`."""
+    id_may_be_in_use: bool = False
+    """The node cannot tell whether an earlier order has this ID, so repeat the same ID later."""
 
 
 class Quoted(BaseEvent):
