@@ -23,7 +23,7 @@ from entlink.runtime.config import (
     addresses,
     departures,
     files,
-    hosts_keys,
+    first_secrets,
     incarnations,
     outdated,
     publishing,
@@ -507,11 +507,9 @@ def _save_secrets(
     files.remove([layout.settled_mark])
     has_new_nodes = not network.nodes.keys() <= before.nodes.keys()  # Their IDs top all others.
     old = load_keyrings(layout, among(before.parts, None if has_new_nodes else parts))
-    given = {}
-    if before.takeover and not before.recorders:
-        root = hosts_keys.read_keys(layout)[0]
-        for key, *_ in recorders.recorder_keys(network, network.parts):
-            given[key] = recorders.first_secret(key, root)
+    network.sealed_secrets, given = {}, {}
+    if before.takeover and network.recorders and not before.recorders:
+        given = first_secrets.issue(network, old)
     ids_above = departures.load(layout).last_application_id
     vault = issue_secrets(network, os.urandom, old, renewed, given, parts, ids_above)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}

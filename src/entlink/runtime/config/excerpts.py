@@ -51,10 +51,8 @@ def _excerpt(
     if simulator and simulator not in near:  # A station only shares secrets with it.
         tables["processors"][simulator] = HardwareEntry(network.hardware[part].host, 1)
     tables["limits"] = _only(network.limits, nodes[part].applications if part in nodes else ())
-    marks = _only(network.secret_marks, [part])
-    return replace(
-        network, nodes=nodes, links=own, hosts={}, retired_keys=(), secret_marks=marks, **tables
-    )
+    tables |= {"secret_marks": _only(network.secret_marks, [part]), "sealed_secrets": {}}
+    return replace(network, nodes=nodes, links=own, hosts={}, retired_keys=(), **tables)
 
 
 _BY_PART = "stations", "devices", "processors", "recorders", "incarnations", "arrivals"

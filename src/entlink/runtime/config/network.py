@@ -216,6 +216,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     """The marks of the hosts' keys that a rotation has withdrawn."""
     secret_marks: dict[str, bytes] = {}  # noqa: RUF012
     """By part, the marks of all its secrets. A version that 0.4.0 has made names none."""
+    sealed_secrets: dict[str, tuple[str, bytes]] = {}  # noqa: RUF012
+    """By recorder, until the next edit: see first_secrets.py."""
 
     def incarnation(self, part: str) -> Incarnation:
         return Incarnation(self.incarnations.get(part, 0), part)

@@ -75,11 +75,6 @@ def share_a_host(network: Network) -> bool:
     return is_one and len(hosts) > 1 and not any(at.database for at in entries)
 
 
-def first_secret(key: str, hosts_key: bytes) -> bytes:
-    """With take-over, a network from before 0.6.0 derives these, so its hosts need no export."""
-    return hmac.digest(hosts_key, f"first {key}".encode(), "sha256")
-
-
 def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, RecorderConfig]:
     """In a network from before 0.6.0, a node keeps its records for the recorders to come."""
     configs = {}

@@ -4,7 +4,6 @@ It reaches a host at once, and the secrets only with an export. So a host can te
 still lacks, and which of its own have been withdrawn.
 """
 
-import copy
 import hashlib
 import hmac
 import os
@@ -24,7 +23,7 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.processors import processor_key
-from entlink.runtime.config.recorders import first_secret, recorder_key, recorder_keys
+from entlink.runtime.config.recorders import recorder_key
 
 FORMER_DIGITS = 16
 _MARK_BYTES = 4
@@ -112,25 +111,6 @@ def first_awaited(
         if later and len(later) == count:
             found[part] = min(later)
     return found
-
-
-def with_first_secrets(
-    network: Network, parts: list[str], keyrings: Mapping[str, Keyring], hosts_keys: list[bytes]
-) -> dict[str, Keyring]:
-    """The keyrings that gain recorders' secrets which the version names, and a host can derive."""
-    gained: dict[str, Keyring] = {}
-    new = Keyring(exported_with=network.revision.number)
-    named = {part: named_for(network, part) for part in parts}
-    for key, *pair in recorder_keys(network, named):
-        for part in filter(named.__contains__, pair):
-            had = keyrings.get(part, None if part in network.nodes else new)
-            if had is None or key in had.shared:
-                continue
-            for secret in (first_secret(key, each) for each in hosts_keys):
-                if mark(secret) in named[part]:
-                    gained[part] = gained.get(part) or copy.deepcopy(had)
-                    gained[part].shared[key] = (secret,)
-    return gained
 
 
 def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from threading import Lock
 
-from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
+from entlink.runtime.config import files, first_secrets, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
@@ -119,10 +119,8 @@ class Custody:
         """The version that gives an upgraded network its recorders needs no export."""
         if version.network.recorders and not (self.version.network.recorders and self.is_confirmed):
             layout, held = self._layout, version.network.parts_held_by(self._host)
-            with suppress(NetworkError):
-                had, keys = readable_keyrings(layout, held), hosts_keys.read_keys(layout)[:2]
-                gained = secret_marks.with_first_secrets(version.network, held, had, keys)
-                save_keyrings(layout, gained, old={})
+            gained = first_secrets.gained(version.network, held, readable_keyrings(layout, held))
+            save_keyrings(layout, gained, old={})
 
     def _carry_holds(self, version: Version) -> None:
         """A node's holds go with it, so its former host drops them."""
