@@ -16,7 +16,7 @@ A recorder must prove itself to 400 nodes, know that each is the real one, and b
 The token also depends on the recorder's incarnation. Otherwise a recorder on a host that was only cut off could confirm records in its successor's name.
 
 With etcd, an upgrade had to work with no export, but secrets never pass through etcd. The only secret that all hosts share is their signing key, so the first secrets of an upgraded network follow from it, and a host takes them on if the version's marks match.
-Deriving them so always would spare exports for new nodes too, but would let any host read all bills for good.
+That let any host read all bills, and [each host now derives only its own](bugs/first-recorder-secrets-were-every-hosts.md). Deriving them so always would spare exports for new nodes too, but would let any host read all bills for good.
 
 ## Threads and processes
 

@@ -1160,3 +1160,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [`export --all` left out a host that an edit by hand had emptied](export-all-misses-an-emptied-host.md)
 - [`rotate retire` shut out a running host that had lost only etcd](retire-overlooks-a-host-without-etcd.md)
 - [A refused group froze its client](refused-group-freezes-its-client.md)
+- [After an upgrade with etcd, any host could read or forge all records](first-recorder-secrets-were-every-hosts.md)
+- [Bills and a limit's debt went by an application's name alone](tables-that-had-only-a-name.md)

@@ -4,6 +4,7 @@ from base64 import urlsafe_b64decode
 
 import pytest
 
+from entlink.model.config import ABOVE_GENERATIONS
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.records.selecting import bookmark
 from entlink.wire import queries
@@ -153,3 +154,12 @@ def test_a_bad_cursor_is_named(busy, cursor):
         failure = busy.ask(getattr(queries, kind)(after=cursor))
         assert failure.is_bad_question
         assert cursor in failure.message
+
+
+def test_a_bill_keeps_namesakes_apart(host):
+    former, present = ABOVE_GENERATIONS + 5, ABOVE_GENERATIONS + 6
+    ids = 0, 3, former, present, present  # An application from before 0.6.0 has several.
+    host.send(*(order(number, ids=(id, number)) for number, id in enumerate(ids, 1)))
+    billed = [(row.app_id, row.fulfilled) for row in host.usage()]
+    assert billed == [(0, 2), (former, 1), (present, 2)]
+    assert [row.app_id for row in host.rows()] == [0, 0, former, present, present]

@@ -12,6 +12,7 @@ link's ends cannot tell once they have restarted together.
 
 import argparse
 import sys
+from collections.abc import Mapping
 from itertools import chain
 from typing import get_args
 
@@ -21,11 +22,14 @@ from entlink.cli import selecting
 from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
+from entlink.model.config import shown_id
 from entlink.model.names import ends_of
 from entlink.monitor.hosts import survey_hosts
 from entlink.monitor.records import pages
-from entlink.monitor.usage_report import UsageReport
+from entlink.monitor.usage_report import UsageReport, some
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.recorder.asking import asking_store
 from entlink.wire.queries import GetUsage, Per, UsageAnswer
 
@@ -65,6 +69,18 @@ def run(args: argparse.Namespace) -> int:
         links = report.links_in(chain([first], answers), expected, is_chosen)
         (report.write_json if args.json else write)(links, sys.stdout)
     sys.stdout.flush()
-    for note in (*selecting.unknown_applications(of, network), *report.notes(store.client.ahead_s)):
+    notes = *selecting.unknown_applications(of, network), *_namesakes(layout, report.ids)
+    for note in (*notes, *report.notes(store.client.ahead_s)):
         print(note, file=sys.stderr)
     return {"complete": 0, "presumed": 3}.get(report.state, 1)
+
+
+def _namesakes(layout: Layout, ids: Mapping[tuple[str, str], set[int]]) -> list[str]:
+    """Names the rows of applications whose name has since been given to another."""
+    keyrings, former = readable_keyrings(layout, {node for node, _ in ids}), []
+    for (node, app), found in sorted(ids.items()):
+        latest = max(found)
+        if node in keyrings and app in keyrings[node].token_digests:
+            latest = shown_id(keyrings[node].application_ids.get(app, 0))
+        former += [f"{node}/{app} with app_id {each}" for each in sorted(found - {latest})]
+    return [f"These rows are of a former application of that name: {some(former)}."] * bool(former)

@@ -71,6 +71,11 @@ ABOVE_GENERATIONS = 1 << 32
 """An application from before 0.6.0 has IDs below this."""
 
 
+def shown_id(app_id: int) -> int:
+    """Bills show 0 for an application from before 0.6.0, which can have several IDs."""
+    return app_id if app_id >= ABOVE_GENERATIONS else 0
+
+
 class ApplicationConfig(Struct, frozen=True):
     token_digests: tuple[bytes, ...]
     """SHA-256 of each token that is accepted."""

@@ -15,8 +15,9 @@ from entlink.wire.queries import OrderRow
 _NAMES = "order", "link", "node", "app", "receiver"
 _COLUMNS = (
     "admitted",
-    *(name for name in OrderRow.__struct_fields__ if name != "terms"),
+    *(name for name in OrderRow.__struct_fields__ if name not in ("terms", "app_id")),
     *(f"terms_{name}" for name in Terms.__struct_fields__),
+    "app_id",
 )
 _HEADINGS = "ADMITTED", "ORDER", "LINK", "RECEIVER", "OUTCOME", "PAIRS", "PERIODS", "WAIT", "TERMS"
 
@@ -61,5 +62,5 @@ class Writer:
 
 def _cells(row: OrderRow) -> tuple[object, ...]:
     fields = asdict(row) | {name: as_text(getattr(row, name)) for name in _NAMES}
-    del fields["terms"]
-    return admitted(row), *fields.values(), *astuple(row.terms)
+    del fields["terms"], fields["app_id"]
+    return admitted(row), *fields.values(), *astuple(row.terms), row.app_id

@@ -2,6 +2,7 @@
 
 import csv
 import heapq
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import groupby, islice
 from operator import attrgetter
@@ -21,7 +22,8 @@ MAX_TABLE_ROWS = 100_000
 _MAX_NAMED = 8
 _WRONG_CLOCK_S = 300
 _LOST = "orders of that time may have been lost before the store had them, or are no longer kept"
-_FIELDS = UsageRow.__struct_fields__
+_FIELDS = UsageRow.__struct_fields__[:-1]
+"""All but `app_id`, which comes last in each form."""
 _FIRST_FIGURE = _FIELDS.index("fulfilled")
 _DOUBTS = "incomplete", "unverified", "presumed"
 _LINK = attrgetter("link")
@@ -45,6 +47,8 @@ class UsageReport:
         self._unanswered = unanswered
         self._trouble = trouble
         self._links: list[Coverage] = []
+        self.ids = defaultdict[tuple[str, str], set[int]](set)
+        """Those of the applications in its rows, by node and name."""
 
     def links_in(
         self, pages: Iterable[UsageAnswer], expected: list[str], is_chosen: Callable[[str], bool]
@@ -59,7 +63,10 @@ class UsageReport:
         for link, (coverage, *rest) in groupby(heapq.merge(stored, unknown, key=_LINK), _LINK):
             if is_chosen(link) and isinstance(coverage, Coverage):
                 self._links.append(coverage)
-                yield coverage, [row for row in rest if isinstance(row, UsageRow)]
+                rows = [row for row in rest if isinstance(row, UsageRow)]
+                for row in rows:
+                    self.ids[row.node, row.app].add(row.app_id)
+                yield coverage, rows
 
     @property
     def state(self) -> Certainty:
@@ -76,27 +83,31 @@ class UsageReport:
                 "add --per month, --since or another filter, or use --csv"
             )
         if len(rows) > 1:
-            sums = map(sum, list(zip(*rows, strict=True))[_FIRST_FIGURE:])
-            rows.append(("all", "", "", "", "", self.state, *sums))
+            sums = map(sum, list(zip(*rows, strict=True))[_FIRST_FIGURE:-1])
+            rows.append(("all", "", "", "", "", self.state, *sums, ""))
         headings = [name.replace("_", " ").upper() for name in _FIELDS]
-        lines = columns(headings, [list(map(cell, row)) for row in rows])
+        table = [list(map(cell, row[:-1])) for row in rows]
+        if any(len(ids) > 1 for ids in self.ids.values()):
+            headings.append("APP ID")
+            table = [[*cells, str(row[-1])] for cells, row in zip(table, rows, strict=True)]
+        lines = columns(headings, table)
         print("\n".join(lines) or "No recorded order matches.", file=out)
 
     def write_csv(self, links: Links, out: TextIO) -> None:
         """A link or a time with unknown use gets a row whose figures are empty."""
         writer = csv.writer(out, lineterminator="\n")
-        writer.writerow((*_FIELDS, "records_since"))
+        writer.writerow((*_FIELDS, "records_since", "app_id"))
         for link, rows in links:
             since = "" if link.since_s is None else moment(link.since_s)
-            for period, *cells in map(msgspec.structs.astuple, rows):
+            for period, *cells, app_id in map(msgspec.structs.astuple, rows):
                 cells[:4] = map(as_text, cells[:4])
                 cells[-3:-1] = f"{cells[-3]:.6f}", f"{cells[-2]:.6f}"
-                writer.writerow((period, *cells, since))
+                writer.writerow((period, *cells, since, app_id))
             doubts = dict(zip(_DOUBTS, (link.gaps, link.unverified, link.presumed), strict=True))
             unknown = [(f"{moment(a)}/{moment(b)}", s) for s in doubts for a, b in doubts[s]]
             for period, state in [("", link.state)] if link.since_s is None else unknown:
                 blanks = [""] * len(_FIELDS[_FIRST_FIGURE:])
-                writer.writerow((period, as_text(link.link), "", "", "", state, *blanks, since))
+                writer.writerow((period, as_text(link.link), "", "", "", state, *blanks, since, ""))
 
     def write_json(self, links: Links, out: TextIO) -> None:
         out.write(f'{{"version":{VERSION},"per":"{self._question.per}","rows":[')

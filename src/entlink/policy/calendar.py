@@ -119,8 +119,8 @@ class Calendar:
     def __init__(self, queue: Queue, bookings: Bookings, slices: Slices, reserve: float) -> None:
         self._queue, self._bookings, self._reserve = queue, bookings, reserve
         self._slices = slices
-        self._meters = defaultdict[str, Meter](Meter)
-        """For each flow that has limits, the link time that it has lately taken with no claim."""
+        self._meters = defaultdict[tuple[str, int], Meter](Meter)
+        """For each owner that has limits, the link time that it has lately taken with no claim."""
 
     def _promises(self, now: int, queued_over_ns: int) -> list[tuple[Job, float, float]]:
         """Each long job with its part and its end. A queued one must have so long to go."""
@@ -282,13 +282,13 @@ class Calendar:
         times = [
             c for c in self.times(soon, BOOKING_NS, now) if c.flow == job.flow and c.ends > now
         ]
-        backlog_ns = self._meters[job.flow].backlog_ns(share - peak(times, soon)[0], now)
+        backlog_ns = self._meters[job.owner].backlog_ns(share - peak(times, soon)[0], now)
         wait_ns = min([backlog_ns - NEWCOMER_WAITS_NS, *[each.ends - now for each in times]])
         return over_limit("max_share", wait_ns) if wait_ns > 0 else None
 
     def charge(self, job: Job, cost_ns: float) -> None:
         if job.terms.deadline_ns <= BOOKING_NS and (job.window or job.limits):
-            (job.window.meter if job.window else self._meters[job.flow]).owed_ns += cost_ns
+            (job.window.meter if job.window else self._meters[job.owner]).owed_ns += cost_ns
 
     def charge_head_start(self, job: Job, now: int) -> None:
         """A long job that leaves early frees its claim. What it took from others stays owed."""
@@ -302,7 +302,7 @@ class Calendar:
         if job.window:
             job.window.keep_claim(ahead / rate, job.deadline, now)
         else:
-            self._meters[job.flow].owed_ns += ahead / rate
+            self._meters[job.owner].owed_ns += ahead / rate
 
     # Windows
 

@@ -42,6 +42,8 @@ class Job(Struct, eq=False):
     """Whether the job only keeps its place, until the link is less noisy."""
     limits: Limits | None = None
     """The operator's on the flow. They bind only a new job."""
+    app_id: int = 0
+    """It tells the flow's application from a namesake."""
     period: int = 0
     """A standing order's first period that may yet be served."""
 
@@ -80,6 +82,10 @@ class Job(Struct, eq=False):
     """Legs of one group share this. A later round is needed only if the earlier ones fail."""
 
     @property
+    def owner(self) -> tuple[str, int]:
+        return self.flow, self.app_id
+
+    @property
     def submitted(self) -> int:
         """About when the order was placed."""
         return self.deadline - self.terms.deadline_ns
@@ -94,6 +100,7 @@ class Job(Struct, eq=False):
         job = Job(
             self.flow, self.weight, terms, deadline, terms.pairs, self.delays, limits=self.limits
         )
+        job.app_id = self.app_id
         return job if terms.start_ms is None else job.timed("", submitted + terms.start_ns)
 
     def timed(self, name: str, starts: int) -> "Job":

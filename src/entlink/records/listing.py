@@ -5,6 +5,7 @@ from typing import Annotated, cast
 
 from msgspec import Meta, msgpack
 
+from entlink.model.config import shown_id
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.windows import Window
@@ -188,4 +189,5 @@ def _shown(row: Row) -> OrderRow:
         bool(row.doubted),
         not (row.superseded or row.outcome == "refused" or row.hour == NO_HOUR),
         bool(row.two_outcomes),
+        shown_id(row.app_id),
     )

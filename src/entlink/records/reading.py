@@ -10,6 +10,7 @@ from typing import Any, Literal, get_args
 
 from msgspec.structs import replace
 
+from entlink.model.config import shown_id
 from entlink.model.names import ends_of
 from entlink.model.orders import Cause, Reason
 from entlink.model.time import NEVER
@@ -61,16 +62,19 @@ class Reading:
                 for each in parts:
                     for account, amount in each.usage:
                         amounts[account].append(amount)
-                named: dict[tuple[str, str, str], list[Amount]] = defaultdict(list)
+                named: dict[tuple[str, str, str, int], list[Amount]] = defaultdict(list)
                 for account in (account for account in amounts if is_in(of, account)):
-                    named[account[0], account[1], account[3]] += amounts[account]
+                    node, app, app_id, receiver, _ = account
+                    named[node, app, receiver, shown_id(app_id)] += amounts[account]
                 state = certainty(coverage, start * HOUR_S, end * HOUR_S)
                 for names in sorted(named):
                     *orders, booked_us, held_us, untimed = total = sums.added(named[names])
                     if max(total) > 0:  # An end can time qubits before the row has their pairs.
                         figures: tuple[Any, ...]
-                        figures = *orders, booked_us / 1e6, held_us / 1e6, max(untimed, 0)
-                        answer.rows.append(queries.UsageRow(name, link, *names, state, *figures))
+                        figures = *orders, booked_us / 1e6, held_us / 1e6, max(untimed, 0), names[3]
+                        answer.rows.append(
+                            queries.UsageRow(name, link, *names[:3], state, *figures)
+                        )
                 if len(answer.rows) >= question.limit:
                     answer.next = bookmark(link, end)
                     return answer

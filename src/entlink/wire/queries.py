@@ -89,6 +89,8 @@ class UsageRow(Struct):
     qubit_s_booked: float
     qubit_s_held: float
     qubits_untimed: int
+    app_id: int = 0
+    """It tells the requester from other applications that have had its name at its node."""
 
 
 class Coverage(Struct):
@@ -183,6 +185,8 @@ class OrderRow(Struct):
     """It is false for a refused order, and for one whose request was admitted again."""
     two_outcomes: bool
     """Old disks have called it both fulfilled and failed."""
+    app_id: int = 0
+    """It tells the requester from other applications that have had its name at its node."""
 
 
 class OrdersAnswer(_Message):

@@ -379,6 +379,7 @@ class Admissions:
         placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
         flow, late_ns = flow_of(ticket.name), clock.at_least(now) - placed
         job = Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, late_ns, stands_for)
+        job.app_id = ticket.app_id
         if terms.periods:
             job.not_before = clock.at_most(now)
         if has_ticket and self.policy.queue.entries:

@@ -277,7 +277,7 @@ class Reservations:
         ticket, has_lapsed = record.ticket, reservation.place is Place.LAPSED
         terms = limits.to_judge(ticket.terms)
         asked = order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays
-        job = Job(*asked, is_suspended=is_suspended, reservation=reservation)
+        job = Job(*asked, is_suspended=is_suspended, reservation=reservation, app_id=ticket.app_id)
         if order.standing:
             job = replace(job, starts=record.starts, share=record.chance)
         else:
