@@ -5,6 +5,7 @@ import csv
 import json
 import pickle
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 
@@ -12,6 +13,8 @@ import pytest
 
 import entlink
 from entlink.cli import main
+from entlink.cli.windows import _after_removals
+from entlink.model import windows as model
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import PATIENCE_S, eventually
 
@@ -191,3 +194,10 @@ def test_two_arrays_of_the_example_take_their_readings_in_turn(cluster):
 
     with ThreadPoolExecutor() as pool:
         assert all(taken >= 1 for taken, _ in pool.map(array, ("alice", "bob")))
+
+
+def test_a_window_of_a_link_that_left_with_both_its_nodes_is_listed_as_ended():
+    now_ms = time.time_ns() // 1_000_000
+    live, over = (model.Window("a/x/w", 1, 0, 0, now_ms + ms, removals=1) for ms in (10**6, -1))
+    assert _after_removals(live, 2).ended == "no_such_link"
+    assert (_after_removals(live, 1), _after_removals(over, 2)) == (live, over)

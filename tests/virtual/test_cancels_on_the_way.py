@@ -5,9 +5,10 @@ import pytest
 from entlink.client.errors import Unanswered
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
+from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.virtual import audited, key
-from tests.support.windows import HOUR_S, Desk, network, other
+from tests.support.windows import DAY_S, HOUR_S, Desk, network, other
 from tests.virtual.test_waiting import finish
 
 TERMS = key(20, 60_000)
@@ -54,7 +55,6 @@ def test_no_cancel_or_list_is_answered_while_the_lead_may_yet_grant_a_window(fau
     cluster.inject(*fault, for_s=7)
     cluster.run(0.01)
     assert desk.reserve("w", pairs_per_s).code == "busy"
-    assert cluster.app("b", "key").ask(wire.GetWindows, peer="a").windows == []
     assert cluster.app("b").ask(wire.GetWindows, peer="a").code == "busy"
     assert cluster.app("b").ask(wire.CancelWindow, peer="a", window="b/app/w").code == "busy"
     ended = [Reason.CANCELLED] * (pairs_per_s == 20)
@@ -81,3 +81,54 @@ def test_a_cancel_does_not_overtake_a_request_that_waits_for_its_turn(node):
     for id in "uvw":
         desk.secretary.reserve(id, 10, 0, 0, HOUR_S)
     assert [each.ended for each in desk.cancel(f"{node}/app/w")] == [Reason.CANCELLED]
+
+
+def take_over(cluster, node, *, back=False):
+    """The node starts on another host, and its neighbours and its application follow."""
+    moves = cluster.moves
+    moves.move(node, back=back).start()
+    for neighbour in moves.neighbours(node):
+        moves.reload(neighbour)
+    for client in moves.clients(node):
+        moves.redirect(client)
+    cluster.run(2)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("peer_restarts", [False, True])
+def test_a_window_that_only_a_replaced_lead_had_does_not_return_with_it(is_repeated, peer_restarts):
+    cluster = network()
+    desk, operator = Desk(cluster), Desk(cluster, "b", "operator")
+    cluster.inject("cut", "a:b", for_s=1)
+    cluster.run(0.001)
+    cluster.nodes["a"].skews_ns.append(60 * SECOND)  # Its copy then seems the later.
+    desk.secretary.reserve("w", 120, 0, DAY_S, DAY_S + HOUR_S)
+    cluster.run(0.1)
+    cluster.nodes["a"].kill()
+    if not is_repeated:  # Its client would ask the successor.
+        cluster.app("a").kill()
+    take_over(cluster, "a")
+    windows = operator.cancel("a/app/w")
+    windows += Desk(cluster, "b", "key").reserve("w", 120, 0, DAY_S, DAY_S + HOUR_S).windows
+    assert len(windows) == 1 + is_repeated
+    if peer_restarts:
+        cluster.inject("kill", "b", for_s=0.1)
+        cluster.run(1)
+    take_over(cluster, "a", back=True)
+    for node in "ab":
+        assert {*cluster.operator(node).ask(wire.GetWindows, peer=other(node)).windows} == {
+            *windows
+        }
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_node_that_may_have_been_replaced_says_nothing_about_windows(node):
+    cluster = network()
+    desk, app, peer = Desk(cluster, node), cluster.app(node), other(node)
+    assert desk.reserve().windows
+    cluster.inject("cut", "a:b", for_s=7)
+    cluster.run(0.01)
+    assert desk.reserve().code == app.ask(wire.GetWindows, peer=peer).code == "busy"
+    assert app.ask(wire.CancelWindow, peer=peer, window=f"{node}/app/new").code == "busy"
+    cluster.run(1)
+    assert desk.reserve().windows

@@ -163,3 +163,18 @@ def test_an_order_that_has_lost_its_place_takes_no_qubits_of_a_later_window():
     cluster.run(5)
     own = cluster.app("a").order("b", Terms("keep", 12, 0.5, 2000, True, 100), window="w")
     assert run_to_end(cluster, own, away, within_s=90) == ["fulfilled"] * 2
+
+
+def test_a_clock_that_is_ahead_books_no_window_over_another():
+    cluster = network()
+    first, second = Desk(cluster), Desk(cluster, "a", "key")
+    windows = first.reserve("w", 120, 0).windows
+    cluster.nodes["a"].skews_ns.append(2 * HOUR_S * SECOND)
+    windows += second.reserve("w", 120, 0, 0, 8 * HOUR_S).windows
+    cluster.nodes["a"].skews_ns.clear()
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(2)
+    assert first.look_up("a/app/w") + second.look_up("a/key/w") == windows
+    early = cluster.app("a", "key").order("b", SENSING, window="w")
+    run_to_end(cluster, early)
+    assert early.declined.reason is Reason.WINDOW_CLOSED and early.declined.retry_after_ms

@@ -185,7 +185,7 @@ class End(metaclass=Slotted):
             peer.Draining: self.drain.peer_says,
             peer.Shelved: self.tickets.peer_has,
             **dict.fromkeys(get_args(records.TicketFact), self.tickets.receive),
-            peer.Echo: self.peer_word.peer_says,
+            peer.Echo: self._on_echo,
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
             peer.Recalled: self.archive_copy.take,
@@ -289,8 +289,7 @@ class End(metaclass=Slotted):
             self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
             if strays := self.book.strays:
                 self.peer.send(records.StrayVerdicts(strays))
-            if windows := tuple(self.book.windows.values()):
-                self.peer.send(peer.KnownWindows(windows))
+            self.applications.tell_windows()
             self.tickets.new_session()
             self.replica.restart(now)
             self.coverage.new_session()
@@ -483,6 +482,10 @@ class End(metaclass=Slotted):
     def time_ms(self, now: int) -> int:
         link_now = self.clock.at_least(now) if self.clock.known else self.host.wall_ns()
         return self.calendar.time_ms(link_now, now)
+
+    def _on_echo(self, echo: peer.Echo, now: int) -> None:
+        self.peer_word.peer_says(echo, now)
+        self.applications.peer_has_answered(now)
 
     def _on_drain(self, now: int) -> None:
         self.far_holds.ask_again()

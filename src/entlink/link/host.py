@@ -113,6 +113,12 @@ class Applications(Protocol):
     def windows_are_safe(self, now: int) -> None:
         """Both disks have a change of the link's windows."""
 
+    def tell_windows(self) -> None:
+        """A session begins, and the peer must hear what this disk has of the link's windows."""
+
+    def peer_has_answered(self, now: int) -> None:
+        """The end's `peer_word` may be newer."""
+
     def recall_windows(self, windows: tuple[Window, ...], now: int) -> None:
         """A record store has these. It may have been the last to answer."""
 

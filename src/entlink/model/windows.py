@@ -28,6 +28,12 @@ class Window(Struct, frozen=True, omit_defaults=True):
     app_id: int = 0
     removals: int = 0
     """How often the link had been removed when the window was reserved."""
+    granted_ms: int = 0
+    """When it was reserved, if that was after its start. It has none of the time before."""
+
+    @property
+    def holds_from_ms(self) -> int:
+        return max(self.start_ms, self.granted_ms)
 
     @property
     def terms(self) -> tuple[float, int, int, int]:

@@ -60,6 +60,7 @@ class ServedLink(metaclass=Slotted):
         self.waits = DiskWaits(end)
         self.windows = WindowService(end, self.lead.windows if self.lead else None, clients)
         self.windows_are_safe, self.recall_windows = self.windows.settled, self.windows.recall
+        self.tell_windows, self.peer_has_answered = self.windows.tell, self.windows.advance_all
         self.doubts = DoubtedTickets(end, clients)
         self.last_words = OwedReports(end, self.readers, clients)
         self.replaced_heard_at: int | None = None

@@ -202,6 +202,18 @@ class KnownWindows(Struct, frozen=True, array_like=True, tag=121):
     """All that the sender's disk has. It comes before the `Summary`."""
 
     windows: tuple[Window, ...]
+    restarted: bool
+    epoch: int
+    lineage: int
+    ancestry: tuple[int, ...]
+    """These four are as in the `Summary`."""
+
+    def is_behind(self, other: "KnownWindows") -> bool:
+        """Whether the other disk has every change of this one's that ever reached both.
+
+        It has, if it has seen a later epoch of the same history. The rest was never confirmed.
+        """
+        return self.restarted and self.lineage in other.ancestry and self.epoch < other.epoch
 
 
 class WantWindow(Struct, frozen=True, array_like=True, tag=122):

@@ -117,6 +117,10 @@ class LeadWindows:
         wall_ms, link_now = self._guard.read_clock(now) // MS, end.clock.at_least(now)
         if not wall_ms < window.end_ms <= wall_ms + MAX_AHEAD_MS:
             return WindowRefused(wish.number, refusal(Reason.WINDOW_CLOSED))
+        if (
+            window.start_ms < wall_ms
+        ):  # That time is not judged, and a wrong clock can return to it.
+            window = replace(window, granted_ms=wall_ms)
         new = _slice(window, link := self._policy.calibrated)
         if reason := _dead_end(link, new.part, new.qubits):
             return WindowRefused(wish.number, refusal(reason))
@@ -160,7 +164,7 @@ def _slice(window: Window, link: Calibration) -> Slice:
     part = window.pairs_per_s / (link.emitters * link.emitter_rate)
     qubits = max(window.qubits, min(part, 1) * link.emitters)
     part = max(part, 1 - max(link.qubits - window.qubits, 0) / link.emitters)
-    return Slice(flow_of(window.name), window.start_ms * MS, window.end_ms * MS, part, qubits)
+    return Slice(flow_of(window.name), window.holds_from_ms * MS, window.end_ms * MS, part, qubits)
 
 
 def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
@@ -168,13 +172,13 @@ def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
     ending, open, part, qubits = dict[Window, Reason](), dict[int, Slice](), 0.0, 0.0
     by_end: list[tuple[int, int]] = []
     by_age: list[tuple[int, int]] = []
-    windows = sorted(windows, key=_holds_from_ms)
+    windows = sorted(windows, key=lambda window: window.holds_from_ms)
     for number, window in enumerate(windows):
         new = _slice(window, link)
         if reason := _dead_end(link, new.part, new.qubits):
             ending[window] = reason
             continue
-        while by_end and by_end[0][0] <= _holds_from_ms(window):
+        while by_end and by_end[0][0] <= window.holds_from_ms:
             if over := open.pop(heappop(by_end)[1], None):
                 part, qubits = part - over.part, qubits - over.qubits
         open[number], part, qubits = new, part + new.part, qubits + new.qubits
@@ -185,11 +189,6 @@ def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
                 ending[windows[newest]] = reason
                 part, qubits = part - gone.part, qubits - gone.qubits
     return ending
-
-
-def _holds_from_ms(window: Window) -> int:
-    """No time before a window was reserved has been judged, and a wrong clock can return there."""
-    return window.opened if window.start_ms < window.opened < window.end_ms else window.start_ms
 
 
 def _patience_ns(window: Window, link: Calibration) -> float:

@@ -1,7 +1,11 @@
 """One link's windows at one end: its clients' requests, and the copy that both disks keep.
 
 A window is reserved once and ended at most once, so two copies merge without a history. Each end
-sends all of its own at the start of a session, and clients hear only what both disks have.
+sends all of its own at the start of a session, and clients hear only what both disks have. A disk
+that has missed an epoch adds nothing, as the link has gone on without it.
+
+An answer also needs the peer's word from after the request: see `link/peer_word.py`. That shows
+that this end has not been replaced, and that the lead has decided all that was sent to it before.
 """
 
 import itertools
@@ -41,9 +45,9 @@ class WindowService:
         self._asked: dict[int, tuple[ClientConnection, WindowRequest]] = {}
         self._with_lead: set[int] = set()
         """A request goes there only once, so no window can follow its refusal."""
-        self._wishes: dict[int, Window] = {}
-        """Those that the lead may yet grant, even if their requests have been given up."""
-        self._session = 0  # in which they were sent
+        self._word_since: dict[int, int] = {}
+        """For each request, how new the peer's word must be."""
+        self._told = KnownWindows((), False, 0, 0, ())  # in this session
         self._next_at = 0
         self._recorded: dict[str, Window] = {}
 
@@ -63,8 +67,16 @@ class WindowService:
             connection.send(Error("busy", "too many requests await this link", request.ref))
             return
         self._asked[number := next(self._numbers)] = connection, request
+        self._word_since[number] = now
         self._end.alarms[self._give_up, number] = now + _PATIENCE_NS
         self._advance(number, now)
+
+    def tell(self) -> None:
+        """Call at the start of each session."""
+        end, marks = self._end, self._end.book.marks
+        history = not end.replica.has_merged, marks.epoch, marks.lineage, marks.ancestry
+        self._told = KnownWindows(tuple(end.book.windows.values()), *history)
+        end.peer.send(self._told)
 
     def review(self, now: int) -> None:
         """Call in each new epoch, and when the configuration has changed."""
@@ -106,11 +118,14 @@ class WindowService:
         if news and self._is_settled:
             self._end.host.log.spool(WindowNote(self._end.link, news))
             self._end.host.audience.wake_at, self._recorded = now, dict(windows)
-        self._advance_all(None, now)
+        self.advance_all(now)
 
-    def _advance_all(self, _: None, now: int) -> None:
+    def advance_all(self, now: int) -> None:
         for number in list(self._asked):
             self._advance(number, now)
+
+    def _advance_later_ones(self, _: None, now: int) -> None:
+        self.advance_all(now)
 
     @property
     def _is_settled(self) -> bool:
@@ -124,12 +139,12 @@ class WindowService:
         if now < (until := self._end.third_copy.windows_awaited_until):
             self._end.alarms[self._advance, number] = until
             return
-        self._forget_wishes()
         if not isinstance(request, Reserve):
             found = self._visible(connection, request.window)
             if type(request) is CancelWindow:
                 self._finish(dict.fromkeys(found, Reason.CANCELLED), now)
-            if self._is_settled and not self._may_yet_come(connection, request.window, number):
+            is_next = not self._follows_a_reserve(connection, request.window, number)
+            if self._is_confirmed(number, now) and is_next:
                 self._answer(number, Windows(request.ref, sorted(found, key=lambda w: w.start_ms)))
             return
         app, end = self._clients.config.applications[connection.app], self._end
@@ -138,13 +153,11 @@ class WindowService:
         if found := self._visible(connection, new.name):
             if found[0].terms != terms:
                 self._answer(number, Windows(request.ref, [], refusal(Reason.ID_IN_USE)))
-            elif self._is_settled:
+            elif self._is_confirmed(number, now):
                 self._answer(number, Windows(request.ref, found))
         elif number not in self._with_lead:
             if now < self._next_at:
                 end.alarms[self._advance, number] = self._next_at
-                return
-            if sum(flow_of(w.name) == connection.flow for w in self._wishes.values()) >= _MAX_ASKED:
                 return
             self._with_lead.add(number)
             self._next_at = now + _APART_NS
@@ -152,26 +165,22 @@ class WindowService:
             if end.is_removed:
                 self._on_refused(WindowRefused(number, refusal(Reason.NO_SUCH_LINK)), now)
             elif not self._lead:
-                self._wishes[number] = new
+                self._word_since |= {later: now + 1 for later in self._asked if later > number}
                 end.peer.send(wish, Pace.TWICE)
             elif refused := self._lead.reserve(wish, now):
                 self._on_refused(refused, now)
 
-    def _forget_wishes(self) -> None:
-        """Those that the book answers. A new session begins with all that the lead has granted."""
-        known, session = self._end.book.windows, self._end.peer.session
-        self._wishes = {
-            number: wish
-            for number, wish in self._wishes.items()
-            if session == self._session
-            and not (wish.name in known and known[wish.name].app_id >= wish.app_id)
-        }
-        self._session = session
+    def _is_confirmed(self, number: int, now: int) -> bool:
+        """Whether the book is the truth for this request. A removed link has no peer to ask."""
+        word, since = self._end.peer_word, self._word_since[number]
+        if self._end.replica.is_alone or word.is_since(since):
+            return self._is_settled
+        word.want(since, now)
+        return False
 
-    def _may_yet_come(self, connection: ClientConnection, name: str, number: int) -> bool:
+    def _follows_a_reserve(self, connection: ClientConnection, name: str, number: int) -> bool:
         """Whether a request before that `number` may yet add a window to those that it means."""
-        names = [wish.name for earlier, wish in self._wishes.items() if earlier < number]
-        names += [
+        names = [
             f"{its.flow}/{request.id}"
             for earlier, (its, request) in self._asked.items()
             if earlier < number and isinstance(request, Reserve) and not its.closed
@@ -202,6 +211,7 @@ class WindowService:
         self._end.alarms.pop((self._give_up, number), None)
         self._end.alarms.pop((self._advance, number), None)
         self._with_lead.discard(number)
+        del self._word_since[number]
         self._asked.pop(number)[0].send(answer)
 
     def _give_up(self, number: int, now: int) -> None:
@@ -209,17 +219,23 @@ class WindowService:
         who = "a record store" if is_stores else f"node {self._end.config.peer}"
         why = f"{who} has yet to confirm this: ask again"
         self._answer(number, Error("busy", why, self._asked[number][1].ref))
-        self._end.alarms[self._advance_all, None] = now
+        self._end.alarms[self._advance_later_ones, None] = now
 
     # From the other end
 
     def _on_known(self, known: KnownWindows, _: int) -> None:
-        if news := news_among(known.windows, self._end.book.windows):
-            self._end.replica.save(WindowsChanged(news))
+        own, dropped = self._end.book.windows, tuple[str, ...]()
+        if known.is_behind(self._told):
+            return
+        if self._told.is_behind(known):
+            theirs = set(known.windows)
+            dropped = tuple(name for name, window in own.items() if window not in theirs)
+        kept = {name: own[name] for name in own.keys() - dropped}
+        if (news := news_among(known.windows, kept)) or dropped:
+            self._end.replica.save(WindowsChanged(news, dropped))
 
     def _on_changed(self, changed: WindowsChanged, now: int) -> None:
         self._end.replica.receive(changed)
-        self._forget_wishes()
         if self._lead:
             self._lead.follow(changed.windows, now)
 
@@ -228,8 +244,7 @@ class WindowService:
             self._end.peer.send(refused, Pace.TWICE)
 
     def _on_refused(self, refused: WindowRefused, now: int) -> None:
-        self._wishes.pop(refused.number, None)
-        self._end.alarms[self._advance_all, None] = now
+        self._end.alarms[self._advance_later_ones, None] = now
         if asked := self._asked.get(refused.number):
             answer = Windows(asked[1].ref, [], refused.quote, refused.free_start_ms)
             self._answer(refused.number, answer)
