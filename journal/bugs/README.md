@@ -136,6 +136,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A restart shrank a key order's booking](restart-shrinks-a-booking.md)
 - [A window appeared after its cancel had found nothing](cancelled-window-appears.md)
 - [An order that had lost its place took a later window's qubits](vacated-order-takes-a-windows-qubits.md)
+- [A clock that was ahead let two windows have the same time](wrong-clock-books-a-window-twice.md)
 
 ## Holders and readers
 
@@ -294,6 +295,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [A running station or receiver forgot a failure that old disks could undo](witnesses-forget-failures.md)
 - [A returning disk's archive was not sent](returning-disks-archive-is-not-sent.md)
 - [An ID that is called new can make a second order (open)](id-called-new-skips-other-links.md)
+- [A cancelled window returned when its node moved back](unconfirmed-window-returns-with-its-disk.md)
 
 ## Removed links
 
@@ -330,6 +332,7 @@ A link or a node is removed while it has orders, and may be added again.
 - [A restore gave up on a hub that was just ending](restore-races-last-workers.md)
 - [An undone removal failed an order as `history_lost`](undone-removal-says-history-lost.md)
 - [After a link's removal, `entlink up` could not start its nodes](up-crashes-after-link-removal.md)
+- [`entlink windows` listed a removed link's window as live](removed-links-window-is-listed-as-live.md)
 
 ## Outcomes, voids and deadlines
 
