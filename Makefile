@@ -12,7 +12,7 @@ BIN := $(VENV)/bin
 JOBS ?= auto
 NATIVE := src/entlink/_native.abi3.so
 
-.PHONY: demo test long-run open-bugs check sanitize format wheel clean
+.PHONY: demo test long-run drills open-bugs check sanitize format wheel clean
 
 demo: $(NATIVE) $(VENV)/.installed
 	$(BIN)/entlink demo
@@ -24,6 +24,10 @@ test: check
 # Every rule of the independent check. It needs eight idle cores, and no disk's delays may count.
 long-run: $(NATIVE) $(VENV)/.installed-dev
 	TMPDIR=/dev/shm PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rPs checks/test_long_run.py -k '$(ONLY)'
+
+# The independent check's scripted faults. They need four cores.
+drills: $(NATIVE) $(VENV)/.installed-dev
+	TMPDIR=/dev/shm PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rs checks/test_drills.py
 
 # The bugs that have no fix yet, and that take long to show. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev

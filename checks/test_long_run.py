@@ -20,7 +20,8 @@ BY_CHANCE = "2.9", "5.2", "5.5", "5.19", "11.12"
 pytestmark = [
     pytest.mark.timeout(900),
     pytest.mark.skipif(
-        len(os.sched_getaffinity(0)) < FEWEST_CORES, reason="a run itself would fill these cores"
+        len(os.sched_getaffinity(0)) < FEWEST_CORES and not os.environ.get("CI"),
+        reason="a run itself would fill these cores",
     ),
 ]
 
