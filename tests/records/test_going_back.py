@@ -12,7 +12,7 @@ from entlink.records import feed
 from entlink.records.database import StoreError
 from entlink.records.tables import TABLES
 from entlink.wire.queries import FollowOrders, GetUsage
-from tests.support.recording import MEASURED, order
+from tests.support.recording import MEASURED, numbered, order
 
 
 def dump(host):
@@ -65,6 +65,20 @@ def test_a_feed_is_not_told_what_a_restored_store_makes_of_an_outcome_that_it_lo
     assert [(row.order, row.outcome) for row in page.rows] == [("a/alice/order-2", "fulfilled")]
     host.send(open=[order(4000, "running", terms=MEASURED)])
     assert [row.outcome for row in host.ask(FollowOrders(after=page.feed)).rows] == ["running"]
+
+
+@pytest.mark.parametrize("state", ["fulfilled", "unconfirmed"])
+def test_an_old_backup_brings_no_open_copy_of_a_pruned_order_back(open_host, new_place, state):
+    host, backup = open_host(new_place(), max_bytes=1), open_host()
+    running = numbered(order(n, "running", terms=MEASURED) for n in (1, 2))
+    backup.send(open=running)
+    host.send(*numbered([order(1, state, terms=MEASURED, pairs=500)]))
+    host.now_s += 7200
+    host.vouch()
+    host.keep_house()
+    assert host.rows() == []
+    host.fill_from(backup)
+    assert [row.order for row in host.ask(FollowOrders()).rows] == ["a/alice/order-2"]
 
 
 def test_a_writer_that_has_been_idle_since_the_dump_notices_too(open_host, postgres):

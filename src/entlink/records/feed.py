@@ -89,6 +89,9 @@ def take(writer: Writer, twins: Changes, repeats: Repeats | None = None) -> None
     rows, notes, spans = _decode_changes(twins.data)
     copies = [row for row in rows if not (repeats and repeats.has_row(row))]
     writer.add_rows(Draft(copies, changes_from(writer.db, copies), writer.counts["changes"]))
+    if repeats:
+        for row in copies:
+            repeats.add(row)
     writer.add_notes([(note[:4], tables.entries_of(note.data)) for note in notes])
     known = writer.known(note.link for note in spans)
     for note in spans:

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import Self
 
 from entlink.model.names import may_name_an_order, origin_of
-from entlink.records import tables
+from entlink.records import sums, tables
 from entlink.records.continuity import Continuity
 from entlink.records.coverage import RECALLED_MS, Known
 from entlink.records.database import Database, StoreError, Values, marks
@@ -159,7 +159,10 @@ class Writer:
         for row in draft.copies:
             if self._now_s * 1000 - RECALLED_MS < row.admitted_ms < known[row.link].first_ms:
                 known[row.link].first_ms = row.admitted_ms
-        self._save(draft.final(self.db, self.counts["changes"]))
+        changes = draft.final(self.db, self.counts["changes"])
+        if outdated := {*sums.outdated(self.db, (row for before, row in changes if not before))}:
+            changes = [change for change in changes if change[1] not in outdated]
+        self._save(changes)
 
     def _save(self, changes: list[Change]) -> None:
         self._stale.update(row[:2] for _, row in changes)

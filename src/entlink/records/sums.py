@@ -12,7 +12,7 @@ from msgspec import msgpack
 from entlink.records import frozen, tables
 from entlink.records.ahead import ReadAhead
 from entlink.records.database import Database, StoreError, marks
-from entlink.records.rows import FINISHED, GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
+from entlink.records.rows import FINISHED, GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, Row, seal_of
 from entlink.records.tables import COUNTED, FROZEN, HOLDS, REFUSALS, SHEET, Entries
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
 from entlink.wire.usage import HOUR_S, HOURS_A_DAY, NOTHING, Amount, Figures
@@ -197,6 +197,27 @@ def _frozen(source: ReadAhead, hour: int, link: str) -> Held | None:
         for progress, usage, levels, *_ in [entries[stamp]]
     }
     return Held(parts, parts[_OTHERS][0], apart, True, [*map(frozen.Run._make, runs)], is_whole)
+
+
+def outdated(db: Database, new: Iterable[Row]) -> list[Row]:
+    """Those that await news which their pruned hours' sums have had, as from an old backup."""
+    awaiting = defaultdict(list)
+    for row in new:
+        if row.phase != FINISHED or row.outcome in UNDECIDED or row.pairs_in_doubt:
+            awaiting[row.hour, row.link].append(row)
+    found: list[Row] = []
+    for _, hour, link, *_ in db.find(tables.NOTES, [(FROZEN, *key) for key in awaiting]):
+        if held := _frozen(ReadAhead(db), hour, link):
+            found += (row for row in awaiting[hour, link] if _is_further(held, row))
+    return found
+
+
+def _is_further(held: Held, row: Row) -> bool:
+    if row.opened not in held.apart:
+        return any(run.first_opened <= row.opened <= run.last_opened for run in held.runs)
+    ended, decided = row.outcome != "running", row.outcome not in UNDECIDED
+    progress = 1, ended, decided, row.pairs + row.pairs_lost, row.pairs_lost, row.phase == FINISHED
+    return held.parts[row.opened][0] > [*progress]
 
 
 def _held(source: ReadAhead, hour: int, link: str, part: Part, unsettled: list[int]) -> Held:

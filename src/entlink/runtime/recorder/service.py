@@ -61,6 +61,8 @@ class Service:
         self.keeper = Keeper(settings.place)
         self._readers = reader(f"{settings.name}.q"), reader(f"{settings.name}.a")
         """Operators do not wait behind applications."""
+        self._copier = Reader(f"{settings.name}.t", is_crowded=False)
+        """It serves the twin, which must keep up as the writer does."""
         self._checker = reader(f"{settings.name}.c")
         self._shift: tuple[Shipping, Following] | None = None
         self._has_tried = asyncio.Event()
@@ -73,7 +75,7 @@ class Service:
             each.configure(settings)
 
     def end(self) -> None:
-        for reader in (*self._readers, self._checker):
+        for reader in (*self._readers, self._copier, self._checker):
             reader.end()
         self.keeper.end()
 
@@ -199,8 +201,10 @@ class Service:
             question = await self._catch_up_with(question)
             if why := await self._why_no_feed():
                 return msgpack.encode(Failure(why))
-        if self._shift and isinstance(question, GetState | GetChanges):  # These wait for no query.
+        if self._shift and isinstance(question, GetState):  # It waits for no query.
             data = await self._answer_at_once(question)
+        elif isinstance(question, GetChanges):
+            data = await self._copier.ask(self.keeper.place, question)
         else:
             reader = self._readers[is_applications]
             data = await reader.ask(self.keeper.place, question, proof)
