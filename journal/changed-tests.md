@@ -584,6 +584,7 @@ A reader who had written none of these changes planted faults for each.
 ## Revocations
 
 - `test_an_export_that_is_ahead_of_its_hosts_version_revokes_a_token_and_stops_no_node` expected `app remove` to exit with 0 while the node's host was stopped, and then showed that the token worked there. It now expects 2.
+- `test_a_host_that_missed_part_of_a_rotation_accepts_no_retired_token` expected `rotate retire` to exit with 0 while a host was stopped. It now expects 2, and that the secrets are retired all the same.
 - `test_the_repeat_of_a_killed_removal_brings_it_to_etcd` expected the repeat to be refused. It now expects it to finish and confirm the removal. A new test keeps the old demand for `link remove`.
 - `test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_again` demanded that the application's name be gone from the node's secrets. It now demands that its token and ID be gone, and that the token be listed as revoked.
 - `test_a_node_keeps_only_the_revocations_that_its_secrets_need` demanded that a node forget revocations. Its successor demands that it keep them, up to the bound.

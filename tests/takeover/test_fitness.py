@@ -72,8 +72,8 @@ def test_a_host_that_missed_part_of_a_rotation_accepts_no_retired_token(site, tm
     assert is_admitted(retired)
     site.running.pop(A).close()
     rotate(site, PHASES[phases_had:-1], B, C, SPARE)
-    is_heard_to_rest = phases_had > 0  # Otherwise only a retired key has signed that.
-    assert command(site.first, "rotate", "retire") == (0 if is_heard_to_rest else 2)
+    assert command(site.first, "rotate", "retire") == 2  # The host has not confirmed it.
+    assert not site.first.rotation_file.exists()
     site.export(B, C, SPARE)
     site.start(A)
     eventually(lambda: "a" in site.running[A].pids())

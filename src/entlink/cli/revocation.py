@@ -56,16 +56,15 @@ def _revoke(layout: Layout, scope: Scope, edit: Edit) -> None:
     if not publishing.is_draft(layout, peek_network(layout)):
         announce(layout, edit())
         return
-    doomed = _present_tokens(layout, scope)
+    doomed = _tokens_of(layout, scope)
     try:
         confirm(layout, edit(), scope)
     except EtcdDown as error:
         if not doomed:
             raise
-        changes.note_revoked(layout, doomed)
         network = peek_network(layout)
         copies = {Copy(host, node) for node in doomed for host in network.nodes[node].hosts}
-        silent = tell(layout, network, _digests(layout, scope, copies), copies, ANSWER_WITHIN_S)
+        silent = tell(layout, network, doomed, copies, ANSWER_WITHIN_S)
         result = (
             _warning(silent) if silent else "But each node has been told, and refuses the token"
         )
@@ -95,18 +94,18 @@ def confirm(layout: Layout, changed: list[str], scope: Scope, *, only_tokens: bo
         raise CommandError(". ".join(troubles))
 
 
-def _present_tokens(layout: Layout, scope: Scope) -> dict[str, list[tuple[str, bytes]]]:
-    """By node. An earlier run may have removed the application. A wrong name gives none."""
+def _tokens_of(layout: Layout, scope: Scope) -> dict[str, list[bytes]]:
+    """By node, with those that an earlier run has revoked. A wrong name gives none."""
     assert scope.app is not None
     app, network = scope.app, peek_network(layout)
     nodes = scope.nodes or network.nodes
     with suppress(NetworkError):
         nodes = network.nodes_with(app, scope.nodes)
-    found = {
-        node: [(app, digest) for digest in keyring.token_digests.get(app, ())]
-        for node, keyring in readable_keyrings(layout, network.nodes.keys() & nodes).items()
-        if keyring.has_had(app)
-    }
+    found = {}
+    for node, keyring in readable_keyrings(layout, network.nodes.keys() & nodes).items():
+        if keyring.has_had(app):
+            tokens = keyring.with_revoked(keyring.tokens).revoked or ()
+            found[node] = [digest for each, digest in tokens if each == app]
     return found if found.keys() >= {*scope.nodes} else {}
 
 

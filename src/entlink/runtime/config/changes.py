@@ -284,13 +284,6 @@ def remove_application(
         return _save(layout, network, edit)
 
 
-def note_revoked(layout: Layout, tokens: Mapping[str, Iterable[tuple[str, bytes]]]) -> None:
-    """Revoke these nodes' tokens without an edit, which etcd cannot take. Exports carry that."""
-    with files.locked(layout.directory):
-        old = readable_keyrings(layout, tokens)
-        save_keyrings(layout, {n: each.with_revoked(tokens[n]) for n, each in old.items()}, old)
-
-
 def replace_outdated(layout: Layout) -> list[str]:
     """Issue new secrets for those that a first folder from a backup lacks."""
     with files.locked(layout.directory):
