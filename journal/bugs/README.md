@@ -1165,3 +1165,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A refused group froze its client](refused-group-freezes-its-client.md)
 - [After an upgrade with etcd, any host could read or forge all records](first-recorder-secrets-were-every-hosts.md)
 - [Bills and a limit's debt went by an application's name alone](tables-that-had-only-a-name.md)
+- [A removed application's windows held on, or stood in a namesake's way](windows-of-removed-applications.md)

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
+from entlink.model.names import flow_of
 from entlink.model.orders import Reason
 
 MAX_AHEAD_MS = 90 * 24 * 3600 * 1000
@@ -38,6 +39,18 @@ class Window(Struct, frozen=True, omit_defaults=True):
     @property
     def terms(self) -> tuple[float, int, int, int]:
         return self.pairs_per_s, self.qubits, self.start_ms, self.end_ms
+
+    @property
+    def owner(self) -> tuple[str, int]:
+        return flow_of(self.name), self.app_id
+
+    def answers(self, wish: "Window") -> bool:
+        """Whether a wish for its name is a repeat, or a removed application's.
+
+        IDs rise, but one from before the link's removal may be of a node that is gone.
+        """
+        is_later = self.app_id > wish.app_id and self.removals >= wish.removals
+        return is_later or self.app_id == wish.app_id
 
     @property
     def progress(self) -> tuple[int, bool, int, str]:

@@ -107,7 +107,7 @@ class LeadWindows:
     def reserve(self, wish: WantWindow, now: int) -> WindowRefused | None:
         """With None, the book has a window of that name."""
         end, window = self._end, wish.window
-        if (known := end.book.windows.get(window.name)) and known.app_id >= window.app_id:
+        if (known := end.book.windows.get(window.name)) and known.answers(window):
             return None
         if not (self._epochs.is_equipped() and self._is_whole(now)):
             trouble = troubles.of_link(end, now, NEVER) or Reason.CATCHING_UP
@@ -129,7 +129,7 @@ class LeadWindows:
         quote, free_at = (UNPLANNABLE, None) if ruling is DEFECT else ruling
         if quote:
             return WindowRefused(wish.number, quote, free_at and -(-free_at // MS))
-        if (dropped := self._make_room(new.flow, min(wall_ms, link_now // MS))) is None:
+        if (dropped := self._make_room(window, min(wall_ms, link_now // MS))) is None:
             full = replace(refusal(Reason.TOO_MANY_ORDERS), cause=Cause.PLACES)
             return WindowRefused(wish.number, full)
         removals = max(window.removals, end.config.removals)
@@ -141,16 +141,16 @@ class LeadWindows:
         self.follow(None if dropped else [window], now)
         return None
 
-    def _make_room(self, flow: str, now_ms: int) -> tuple[str, ...] | None:
-        """The windows to drop, or None if the flow has no place.
+    def _make_room(self, new: Window, now_ms: int) -> tuple[str, ...] | None:
+        """The windows to drop, or None if its application has no place.
 
         An ended one stays until its time is over, or an old disk could bring it back. None is
         dropped while there is room, nor by the wall clock alone, which may be wrong.
         """
 
         def has_place(since_ms: int) -> bool:
-            flows = [flow_of(w.name) for w in windows.values() if w.end_ms > since_ms]
-            return flows.count(flow) + len(flows) < MAX_WINDOWS
+            owners = [w.owner for w in windows.values() if w.end_ms > since_ms]
+            return owners.count(new.owner) + len(owners) < MAX_WINDOWS
 
         windows = self._end.book.windows
         if 2 * len(windows) < MAX_WINDOWS or has_place(-NEVER):

@@ -84,17 +84,20 @@ class WindowService:
         if end.replica.state is SERVING and end.book.windows:
             ending, now_ms = {}, end.time_ms(now)
             for window in (w for w in end.book.windows.values() if w.end_ms > now_ms):
-                is_own = origin_of(window.name) == end.host.node
                 if window.removals < end.config.removals:
                     ending[window] = Reason.NO_SUCH_LINK
-                elif is_own and end.book.owners.has_lost(
-                    app_of(flow_of(window.name)), window.app_id
-                ):
+                elif self._is_orphan(window):
                     ending[window] = Reason.CANCELLED
             if self._lead and not end.is_removed:
                 ending = self._lead.beyond_the_hardware(now) | ending
             self._finish(ending, now)
         self.settled(now)
+
+    def _is_orphan(self, window: Window) -> bool:
+        """Whether this node has removed its application, perhaps while it was on its way."""
+        end, app = self._end, app_of(flow_of(window.name))
+        is_own = origin_of(window.name) == end.host.node
+        return is_own and end.book.owners.has_lost(app, window.app_id)
 
     def keep_house(self, now: int) -> bool:
         """Returns whether the link may have something to send."""
@@ -238,6 +241,8 @@ class WindowService:
         self._end.replica.receive(changed)
         if self._lead:
             self._lead.follow(changed.windows, now)
+        if any(not each.ended and self._is_orphan(each) for each in changed.windows):
+            self.review(now)
 
     def _on_wanted(self, wish: WantWindow, now: int) -> None:
         if self._lead and (refused := self._lead.reserve(wish, now)):
