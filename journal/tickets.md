@@ -78,6 +78,7 @@ These are argued and searched, and are not in the model. The code is in `link/ti
 | What is restored? | A sealed or failed record and then its verdict, as two ordinary facts. So `recorded`, voids and lost pairs need no new code. | To restore the open grant, and let the rules for old disks end it, fails: the station counts pairs by `opened`, and its count of 0 would prove a failure. |
 | When is a restored order dated? | When it is restored. Like any new order, that is after every mark. | The end of the gap needs a stored time, and protects nothing more. |
 | Where are the notes? | In anonymous memory that the supervisor maps before it forks. A note is one word: 44 bits that name the book and the end, its highest ticket, and its latest. A disk that has the latest lacks none. Its place follows from the name. So nothing is allocated, locked or cleaned up, and a hub's workers can change. | Files in `/dev/shm` would also outlast the supervisor, but every killed network would leave one. With the highest ticket alone, one refusal long ago put an idle lane in doubt. A note for each link would put every idle lane of a busy link in doubt. |
+| Whose book is it? | That of one application ID at the receiver's end. A follower names it in one more fact for a lane's first book, which is unused until then. | If only the follower's disk had the ID, the loss of that disk would leave the choice between a leak and no notice. To open the book with the order's acceptance would give none after a refusal for delay. |
 | Who judges? | The lead alone, just before its first epoch of a session. It publishes all doubts again each time, so the follower needs no merge. | To merge books at both ends needs tombstones for the closed ones. |
 | Must a catch-up keep an old disk's order whose ticket is in doubt? | No, although we had thought so. To forget it is the same as if that disk had stayed lost, and the doubt stands. | |
 

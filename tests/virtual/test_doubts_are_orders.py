@@ -25,6 +25,7 @@ from tests.support.virtual import audited, recorded, run_to_end
 from tests.virtual.test_tickets_in_doubt import (
     EITHER_END,
     ON_ONE_MACHINE,
+    lose_the_holder,
     outcomes,
     served_from_memory,
 )
@@ -172,3 +173,19 @@ def test_many_notices_come_a_few_at_a_time(node):
     slow.close()
     cluster.run(5)
     assert len(notices(cluster)) == 30
+
+
+@EITHER_END
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_the_notice_waits_for_its_receiver_beyond_the_retention_time(node, is_removed):
+    cluster, order = served_from_memory(node, retention_s=14, timing=ON_ONE_MACHINE)
+    cluster.inject("pause_app", f"{PEER[node]}/app", for_s=60)
+    crash(cluster)
+    lose_the_holder(cluster, node)
+    cluster.run(40)
+    assert look_up(cluster, node, order.name) == "unknown"
+    if is_removed:
+        cluster.reload(PEER[node], without=["app"])
+    cluster.run(30)
+    assert [order.name in notice.orders for notice in notices(cluster)] == [True] * (not is_removed)
+    assert [end_at(cluster, end).book.shelf.doubts for end in "ab"] == [{}, {}]

@@ -275,10 +275,16 @@ def test_a_liar_restores_only_its_own_tickets_in_doubt_and_each_only_once(node):
     assert say(RawClient(cluster, node, "app"), order.name) == "in_doubt"
     assert say(liar, ticket_after(order, -1), "failed", "deadline") == "fulfilled"
     assert say(liar, ticket_after(order, BOOK_TICKETS)) == "unknown"
-    for changes in {"pairs": 257}, {"mode": "measure"}, {"deadline_ms": 1001}:
+    for changes in (
+        {"pairs": 257, "together": False},
+        {"pairs": 21},
+        {"mode": "measure"},
+        {"deadline_ms": 1001},
+    ):
         assert say(liar, order.name, **changes) == "in_doubt"
     assert say(liar, order.name, "failed", "in_doubt") == say(liar, order.name) == "failed"
-    for count, changes in enumerate(({"pairs": 256}, {"fresh": True}, {"use_within_ms": 1}), 1):
+    largest = {"pairs": 256, "together": False}
+    for count, changes in enumerate((largest, {"fresh": True}, {"use_within_ms": 1}), 1):
         assert say(liar, ticket_after(order, count), **changes) == "fulfilled"
     cluster.run(40)
     assert len(bill(cluster).orders) == 6

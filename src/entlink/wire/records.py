@@ -432,6 +432,8 @@ class TicketBook(Struct, frozen=True, array_like=True, tag=17):
     """The number of the first ticket's first pair."""
     receiver_id: int | None = None
     """The book is not used until both disks have this. A book of format 6 has none."""
+    qubits: int = TICKET_PAIRS
+    """The link's at the time, and so the most pairs that an order can have had together."""
 
     @property
     def key(self) -> tuple[int, int]:

@@ -45,13 +45,19 @@ class _Issued:
 
 class Issuer:
     def __init__(
-        self, replica: Replica, notes: TicketNotes, epoch: Epoch, set_aside: Callable[[int], int]
+        self,
+        replica: Replica,
+        notes: TicketNotes,
+        epoch: Epoch,
+        set_aside: Callable[[int], int],
+        qubits: int,
     ) -> None:
         """`set_aside` takes so many of the epoch's pair numbers, and returns the first."""
         self._replica = replica
         self._notes = notes
         self._epoch = epoch
         self._set_aside = set_aside
+        self._qubits = qubits
         self._count = 0
         self._by_number: dict[int, _Issued] = {}
         self._by_lane: dict[str, list[_Issued]] = {}
@@ -128,7 +134,9 @@ class Issuer:
         parties = ticket.app_id, request.lifeline, ticket.receiver
         if origin_of(lane) != ends_of(history.link)[0]:
             receiver_id = history.owners.id_of(ticket.receiver)
-        book = TicketBook(self._count, lane, first, end, *parties, *pairs, receiver_id)
+        book = TicketBook(
+            self._count, lane, first, end, *parties, *pairs, receiver_id, self._qubits
+        )
         issued = self._by_number[book.number] = _Issued(book, now)
         self._by_lane.setdefault(lane, []).append(issued)
         self._by_flow[flow] += 1

@@ -156,10 +156,12 @@ class Tickets:
     def peer_has(self, shelved: Shelved, _: int) -> None:
         self._theirs = shelved
 
-    def enter(self, epoch: Epoch, set_aside: Callable[[int], int] | None = None) -> None:
+    def enter(
+        self, epoch: Epoch, set_aside: Callable[[int], int] | None = None, qubits: int = 0
+    ) -> None:
         """This end logs a new epoch. The lead says how it sets pair numbers aside."""
         self._served, self.misaddressed = epoch.number, set()
-        self._issuer = set_aside and Issuer(self._replica, self._notes(), epoch, set_aside)
+        self._issuer = set_aside and Issuer(self._replica, self._notes(), epoch, set_aside, qubits)
 
     def allow(self, may_issue: bool) -> None:
         if self._may_issue and not may_issue:
@@ -208,15 +210,18 @@ class Tickets:
         return self._replica.is_alone or bool(self._issuer and not self._peer.is_silent(now))
 
     def _drop_old_doubts(self, retention_ns: int) -> None:
-        """Those that nobody needs any longer go sooner, if they would keep books from opening."""
+        """An old one stays as its receiver's notice. Cleared ones make room for new books."""
         known, since = self._shelf.all_doubts(), self._doubted_at
         self._doubted_at = since = {d.epoch: since.get(d.epoch, self._ran_ns) for d in known}
         expired = self._book.marks.forgotten_through >> STAMP_BITS
         for doubt in known:
             is_old = doubt.epoch <= expired or self._ran_ns - since[doubt.epoch] >= retention_ns
-            is_spare = doubt.is_cleared and self._shelf.doubt_count > MAX_DOUBTS_PER_LINK // 2
-            if is_old or is_spare:
+            most = MAX_DOUBTS_PER_LINK * (2 if doubt.is_noted else 3) // 4
+            is_spare = doubt.is_cleared and self._shelf.doubt_count > most
+            if is_spare or (is_old and doubt.is_noted):
                 self.amend(replace(doubt, is_over=True))
+            elif is_old and not doubt.is_cleared:
+                self.amend(replace(doubt, is_cleared=True))
 
     def _used_end(self, book: TicketBook) -> int:
         """Orders are logged as they are taken, so a disk that has the latest lacks none."""

@@ -61,7 +61,8 @@ class DoubtedTickets:
         if not (doubt and terms and self._is_party(connection, doubt)):
             return False
         is_holder = name.startswith(_lanes_of(connection, said.client))
-        fits = not terms.objection and may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
+        most = min(doubt.book.qubits, TICKET_PAIRS) if terms.together else TICKET_PAIRS
+        fits = not terms.objection and may_use_ticket(terms) and terms.pairs <= most
         if not (is_holder and fits):
             return False
         verdict = RecordedVerdict("fulfilled")
@@ -166,6 +167,9 @@ class DoubtedTickets:
         end, waited_ns = self._end, now - listening_since
         for doubt in self._shelf.all_doubts() if waited_ns >= VERDICT_GRACE_NS else ():
             flow, _, id = doubt.book.lane.rpartition("/")
+            is_owed = origin_of(flow) == end.config.peer and not doubt.is_noted
+            if is_owed and end.book.owners.has_lost(doubt.book.receiver, doubt.book.receiver_id):
+                end.tickets.amend(replace(doubt, is_noted=True))  # Nobody is left to tell.
             if doubt.is_given_up or doubt.is_cleared:
                 continue
             if origin_of(flow) == end.config.peer:
