@@ -66,24 +66,22 @@ def test_a_node_that_has_sent_all_it_may_waits_for_no_timer(tmp_path, monkeypatc
     asyncio.run(play())
 
 
-def test_questions_beyond_the_line_are_told_so_and_those_in_it_expire(tmp_path, monkeypatch):
-    monkeypatch.setattr(shipping, "MAX_QUERIES", 2)
+def test_questions_that_get_no_turn_or_take_too_long_are_told_so_and_leave(tmp_path, monkeypatch):
+    monkeypatch.setattr(shipping, "QUERIES_AT_ONCE", 2)
+    monkeypatch.setattr(shipping, "MAX_QUERY_WAIT_S", 0.05)
     monkeypatch.setattr(shipping, "STORE_PATIENCE_S", 1)
 
     async def play():
-        expired = asyncio.Queue()
-
         async def answer(_, body):
-            try:
-                return body or await asyncio.Future()
-            finally:
-                expired.put_nowait(None)
+            return body or await asyncio.Future()
 
         async with connected(tmp_path, answer) as node:
             for ref in range(3):
                 node.send(Query(ref, b""))
-            assert await node.hear() == Reply(2, b"", is_busy=True)
-            await expired.get(), await expired.get()
+            replies = [await node.hear() for _ in range(3)]
+            assert sorted((each.ref, each.is_busy) for each in replies) == [
+                (ref, True) for ref in range(3)
+            ]
             node.send(Query(3, b"quick"))
             assert await node.hear() == Reply(3, b"quick")
 

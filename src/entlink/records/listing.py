@@ -31,7 +31,7 @@ _decode_window = msgpack.Decoder(Window).decode
 
 def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
     db, of, is_reversed = store.db, question.of, question.newest_first
-    links, (wanted, values) = links_in(of, store.known()), condition(of, question.outcomes)
+    links, (wanted, values) = links_in(of, store.known(of.party)), condition(of, question.outcomes)
     way, past, step = ("DESC", "<", -1) if is_reversed else ("ASC", ">", 1)
     hour, *last = place_of(question.after, _Place) or ((of.since, of.until - 1)[is_reversed], "")
     answer = OrdersAnswer([], feed.cursor(store, store.counts()["changes"]))

@@ -34,7 +34,7 @@ _BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)
 class Reading:
     def __init__(self, store: Store, of: Selection, now_s: int, proof: Proof | None) -> None:
         self._store, self._of, self._now_s, self._proof = store, of, now_s, proof or {}
-        self._known = store.known()
+        self._known = store.known(of.party)
         expected = (link for link, ms in self._proof.items() if ms == NEVER and of.party)
         self._links = links_in(of, {*self._known, *of.links, *expected})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))

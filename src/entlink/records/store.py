@@ -17,6 +17,7 @@ from entlink.records.sqlite import Sqlite
 from entlink.records.stretches import widened
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
 from entlink.records.urls import without_password
+from entlink.wire.queries import Party
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
@@ -115,9 +116,13 @@ class Store:
     def counts(self) -> Counter[str]:
         return Counter(dict(self.db.every(tables.COUNTS)))
 
-    def known(self) -> dict[str, Known]:
-        """By link. The refusals that named no neighbour have the link `NODE:`."""
-        found = map(Note._make, self.db.every(NOTES, f"kind = {KNOWN}"))
+    def known(self, party: Party | None = None) -> dict[str, Known]:
+        """By link. The refusals that named no neighbour have the link `NODE:`.
+
+        For a `party`, it leaves out most links of other nodes.
+        """
+        near = f"%{party.node}%" if party else "%"
+        found = map(Note._make, self.db.every(NOTES, f"kind = {KNOWN} AND link LIKE ?", near))
         return {note.link: decode_known(note.data) for note in found}
 
     def days(self) -> list[int]:

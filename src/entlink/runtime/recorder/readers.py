@@ -24,8 +24,8 @@ from entlink.runtime.recorder.keeper import now_s
 from entlink.runtime.recorder.stores import Place
 from entlink.wire.queries import Answer, Failure, Question
 
-_NICENESS, _CROWDED_NICENESS = 3, 13
-"""It is added to the writer's, so that a query gives way to orders."""
+_NICENESS, _CROWDED_NICENESS = 3, 7
+"""It is added to the writer's, so that a query gives way to orders, but is not starved."""
 
 
 class _Errand(Struct):

@@ -47,8 +47,9 @@ REDIAL_S = 0.05, 2
 WARN_AFTER_S = 10
 BACKLOG_WAIT_S = 60
 """A command waits so long for nodes that send as fast as they may."""
-MAX_QUERIES_A_NODE, MAX_QUERIES = 16, 128
-"""Applications' questions that are under way. So many take a large store a few seconds."""
+MAX_QUERIES_A_NODE, QUERIES_AT_ONCE = 16, 32
+MAX_QUERY_WAIT_S = STORE_PATIENCE_S / 2
+"""An application's question that gets no turn in this time is told `is_busy`."""
 MAX_UNSENT_BYTES = 32 << 20
 FULL_INBOX_BYTES = 4 << 20
 PRESSING_BYTES = recording.MAX_UNCONFIRMED_BYTES // 2
@@ -99,7 +100,7 @@ class Shipping:
         self._answer = answer
         self._on_refusal = on_refusal
         self._is_filling = is_filling
-        self._queries = 0
+        self._query_turns = asyncio.Semaphore(QUERIES_AT_ONCE)
         self._contacts: dict[str, _Contact] = {}
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
@@ -256,8 +257,8 @@ class Shipping:
                 self._is_urgent.set()
             while self._inbox_bytes > FULL_INBOX_BYTES:
                 await asyncio.sleep(LEAST_COMMIT_GAP_S)
-        elif contact.queries < MAX_QUERIES_A_NODE and self._queries < MAX_QUERIES:
-            contact.queries, self._queries = contact.queries + 1, self._queries + 1
+        elif contact.queries < MAX_QUERIES_A_NODE:
+            contact.queries += 1
             self._tasks.create_task(self._reply(node, contact, line, message))
         else:
             _write(line, Reply(message.ref, b"", is_busy=True))
@@ -282,13 +283,16 @@ class Shipping:
         return await self._keeper.call(after_inbox)
 
     async def _reply(self, node: str, contact: _Contact, line: lines.Line, query: Query) -> None:
-        """A question that its node has given up leaves the line."""
+        """Waiting costs nothing, and no work is done on a question that its node has given up."""
+        given_up_at = asyncio.get_running_loop().time() + STORE_PATIENCE_S
         try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(STORE_PATIENCE_S):
-                    _write(line, Reply(query.ref, await self._answer(node, query.body)))
+            async with asyncio.timeout(MAX_QUERY_WAIT_S) as limit, self._query_turns:
+                limit.reschedule(given_up_at)
+                _write(line, Reply(query.ref, await self._answer(node, query.body)))
+        except TimeoutError:
+            _write(line, Reply(query.ref, b"", is_busy=True))
         finally:
-            contact.queries, self._queries = contact.queries - 1, self._queries - 1
+            contact.queries -= 1
 
     async def _commit(self) -> None:
         is_filling = self._is_filling()
