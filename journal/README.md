@@ -50,6 +50,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [Proof for the running hour](proof-of-the-running-hour.md)
+- [`complete` needs a count](counted-marks.md)
 - [Windows that last, and windows that end](lasting-windows.md)
 - [What the record store and the fixes cost](cost-of-the-record-store.md)
 - [The figures after windows and the work on CPU time](figures-with-windows.md)

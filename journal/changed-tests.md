@@ -592,3 +592,12 @@ A reader who had written none of these changes planted faults for each.
 ## A database's URL
 
 `test_a_bad_url_is_named_without_its_password`, in tests/records/test_trouble.py and tests/runtime/test_recorder.py, demanded that an error quote what is left of a malformed URL once its password is cut out. Such cutting had leaked a password. The tests keep their URLs, and still demand that no password shows. A malformed URL must now get the general message, and a sound one must still be named.
+
+## Counted marks
+
+- `test_rows_last_35_days_and_sums_128` expected a total of 130 of 135 orders to be `complete`. It now expects `incomplete`, and `complete` for the days that are left.
+- `test_a_silent_link_is_unverified_unless_it_was_removed` expected 150 s of trust. It now expects `unverified` at once. The helper `Host.ask` lets each end's last span stand for an answer unless a test gives a proof.
+- `test_it_finds_a_span_that_covers_what_a_restored_store_can_no_longer_get` planted a spool that forgets what it has skipped. The counts now catch that, so it plants a store that ignores the counts.
+- `test_each_of_a_stream_of_questions_gets_its_proof` counted the proof's keys, which now include the ends. It demands the same three links.
+- The seed search lets a store that was struck, and has not heard from its twin, call the time before a link's first record `unverified`. After it has, the old demand holds.
+- The budgets rose by 200 bytecodes, for a measured 130. Three expected failures became tests.

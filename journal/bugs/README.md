@@ -1168,3 +1168,11 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [After an upgrade with etcd, any host could read or forge all records](first-recorder-secrets-were-every-hosts.md)
 - [Bills and a limit's debt went by an application's name alone](tables-that-had-only-a-name.md)
 - [A removed application's windows held on, or stood in a namesake's way](windows-of-removed-applications.md)
+- [A short bill was `complete`](complete-without-a-count.md)
+- [An emptied store took an old link for a new one](emptied-store-takes-a-link-for-new.md)
+- [Pruning dropped late orders, and hid its own gap](pruning-drops-late-orders.md)
+- [Service levels were `complete` without an end's refusals](levels-complete-without-refusals.md)
+- [A list went on in an empty twin](list-goes-on-in-an-empty-twin.md)
+- [A planned stop left the bill `presumed`](planned-stop-leaves-bill-presumed.md)
+- [A mark that left an order out still answered the question](held-back-mark-answers-a-question.md)
+- [A closed hour grew after a small step of a clock](closed-hour-grows.md)

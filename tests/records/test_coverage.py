@@ -264,3 +264,11 @@ def test_the_times_of_format_1_keep_their_state():
     found = known.coverage(Asked("a:b", 0, 9000, 10_000, {"a:b": 0}), ())
     assert (found.presumed, found.gaps, found.unverified) == ([(2, 3)], [(4, 5), (6, 7)], [])
     assert decode_known(msgpack.encode(known)) == known
+
+
+def test_a_store_whose_clock_is_behind_calls_no_later_hour_complete_unheard(host):
+    host.vouch()
+    host.send(order(7300))
+    for of in queries.Selection(), queries.Selection(HOUR + 2, HOUR + 3):
+        found = host.ask(queries.GetUsage(of), {})
+        assert [each.state for each in (*found.links, *found.rows)] == ["unverified"] * 2

@@ -59,7 +59,7 @@ class Run:
         self.cluster.run(7)  # A refusal is dated when it is saved, by the clock of that moment.
         step_clocks(self.cluster, HOUR_NS)
         self.hour += 1
-        self.cluster.run(2)
+        self.cluster.run(10)  # The follower's calendar follows with the next mark.
 
     def idle(self):
         """The nodes drop the orders that they keep for no store."""

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import re
+import shutil
 import time
 
 import pytest
@@ -219,6 +220,24 @@ def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, c
     out, notes = capsys.readouterr()
     states = {(row["link"], row["state"]) for row in csv.DictReader(io.StringIO(out))}
     assert states == {("a:b", "presumed"), ("b:c", "complete")} and "old disks" in notes
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_a_planned_stop_of_both_ends_leaves_the_bill_complete(make_cluster, capsys, is_copy):
+    cluster = make_cluster(CHAIN)
+    layout, supervisor = cluster.layout, cluster.supervisor
+    assert_serves(layout)
+    assert_billed(layout, capsys, "a:b", 1)
+    for node in "ab":
+        supervisor.stop(node)
+    for mark in [*layout.run.glob("*.clean")] if is_copy else ():
+        shutil.copy2(mark, copy := mark.with_name("copy"))
+        copy.replace(mark)
+    for node in "ab":
+        supervisor.start(node)
+    for node, peer in "ab", "bc":
+        await_link(layout, node, peer)
+    assert command(layout, "usage", "--timeout", PATIENCE_S) == (3 if is_copy else 0)
 
 
 def test_a_node_counts_no_recorder_among_its_clients(make_cluster, capsys):

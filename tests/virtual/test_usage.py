@@ -317,7 +317,7 @@ def test_a_spare_qubit_is_timed_only_if_its_own_grant_is_known_to_have_it(ceilin
     earlier = Withdrawn(later.order, replace(later.grant, stamp=1), 0, ceiling)
     end.qubits.spare(earlier, later.herald, now := cluster.nodes["b"].now())
     end.qubits.lose_all(now)
-    news = end.host.totals.take_news(0)
+    news = end.host.totals.take_news(lambda _: 0)
     assert sum(each.qubits for each in news.holds) == 1 + timed if timed else not news
 
 

@@ -11,7 +11,7 @@ from tests.support.bills import (
     total,
 )
 from tests.support.tickets import PEER, place, with_a_book
-from tests.support.virtual import key
+from tests.support.virtual import key, run_to_end
 from tests.virtual.test_archive_copy import filed
 
 
@@ -39,8 +39,62 @@ def test_one_clean_stop_under_a_supervisor_vouches_for_the_figures(actions, stat
     agreed(cluster, state)
 
 
-def test_disks_from_an_earlier_clean_stop_vouch_for_nothing():
+def unsupervised():
     cluster = recorded_cluster()
+    for node in cluster.nodes.values():
+        node.is_supervised = False
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("actions", "state"), [(("restart", "restart"), "complete"), (("restart", "kill"), "presumed")]
+)
+@pytest.mark.parametrize("is_supervised", [False, True])
+def test_a_planned_stop_of_both_ends_leaves_a_cancelled_order_s_hour_complete(
+    actions, state, is_supervised
+):
+    cluster = recorded_cluster() if is_supervised else unsupervised()
+    order = cluster.app("a").order("b", key(100_000, 3_000_000))
+    for _ in range(2):
+        cluster.run(3)
+        restart_both(cluster, *actions)
+    cluster.run(3)
+    cluster.app("a").cancel(order)
+    cluster.run(5)
+    (row,) = agreed(cluster, "complete" if is_supervised else state).orders
+    assert (row.outcome, row.doubted) == ("failed", True)
+
+
+def test_a_store_sees_that_whole_machines_have_gone_back_to_a_clean_stop():
+    cluster, stopped = unsupervised(), {}
+    for state in "complete", "presumed":
+        fulfil(cluster)
+        agreed(cluster)
+        restart_both(cluster, "restart", "restart")
+        for name, node in cluster.nodes.items():
+            disk, node._last_mark = stopped.setdefault(
+                name, (node.disk.snapshot(), node._last_mark)
+            )
+            node.disk.restore(disk)
+        cluster.run(2)
+        agreed(cluster, state)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_an_end_that_leaves_out_an_order_on_one_disk_answers_no_question(node):
+    cluster = with_a_book(node, stores=1)
+    before = total(cluster).fulfilled
+    assert run_to_end(cluster, place(cluster, node)) == ["fulfilled"]
+    cluster.inject("kill", PEER[node], for_s=20)
+    found = bill(cluster)
+    assert (found.rows[0].fulfilled, found.rows[0].state) == (before, "unverified")
+    cluster.run(30)
+    assert agreed(cluster).rows[0].fulfilled == before + 1
+
+
+@pytest.mark.parametrize("is_supervised", [False, True])
+def test_disks_from_an_earlier_clean_stop_vouch_for_nothing(is_supervised):
+    cluster = recorded_cluster() if is_supervised else unsupervised()
     disks = {}
     for _ in range(2):
         fulfil(cluster)

@@ -1,11 +1,13 @@
 """One wrong wall clock moves no order to another hour."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import SECOND
+from entlink.wire.queries import GetLevels
 from entlink.wire.usage import HOUR_NS
 from tests.support.bills import (
     DAY_NS,
@@ -16,7 +18,7 @@ from tests.support.bills import (
     step_clocks,
     total,
 )
-from tests.support.virtual import audited, key
+from tests.support.virtual import ONE_PAIR, audited, key
 from tests.virtual.test_archive_copy import filed
 
 
@@ -145,3 +147,30 @@ def test_two_clocks_that_go_back_leave_a_sound_link_complete():
     fulfil(cluster)
     cluster.run(70)
     assert bill(cluster).links["a:b"].state == "complete"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_small_step_of_the_lead_s_clock_adds_nothing_to_a_closed_hour(is_restarted):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    step_clocks(cluster, HOUR_NS)
+    cluster.run(7)
+    assert [(row.fulfilled, row.state) for row in bill(cluster).rows] == [(1, "complete")]
+    cluster.nodes["a"].skews_ns.append(-20 * SECOND)
+    if is_restarted:
+        cluster.inject("wipe", "a", for_s=0.01)
+        cluster.run(1)
+    fulfil(cluster)
+    cluster.run(30)
+    assert [(row.fulfilled, row.state) for row in bill(cluster).rows] == [(1, "complete")] * 2
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_one_wrong_clock_moves_no_refusal_to_another_hour(node, peer):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    cluster.nodes[node].skews_ns.append(-2 * DAY_NS)
+    cluster.app(node).order(peer, replace(ONE_PAIR, min_fidelity=0.999))
+    cluster.run(10)
+    (level,) = cluster.recorders[0].ask(GetLevels(per="hour")).levels
+    assert (level.fulfilled, level.refused) == (1, 1)

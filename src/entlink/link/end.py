@@ -86,7 +86,7 @@ class End(metaclass=Slotted):
         self.clock = self.hardware.clock
         self.alarms = Alarms()
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
-        self.calendar = Calendar(lambda: host.wall_ns(), self.peer, leads=self.leads)
+        self.calendar = Calendar(lambda: host.wall_ns(), self.peer, self.book)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.coverage = Coverage(self.replica, self.peer, host.audience, self.alarms, self.time_ms)

@@ -1,6 +1,6 @@
 """A node's links, and which of them need attention."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain
 from typing import Any
 
@@ -119,17 +119,19 @@ class NodeLinks(metaclass=Slotted):
             if link.end.succession.is_disk_left_behind:
                 link.note_old_disk()
 
-    def inherit(self, mark: str) -> None:
+    def inherit(self, mark: str, stops: Collection[str] = ()) -> None:
         """Call at the start, with the mark of the process just before this one."""
         for link in self:
-            link.end.succession.inherit(mark)
+            link.end.succession.inherit(mark, stops)
 
-    def bequeath(self, mark: str) -> bool:
+    def bequeath(self, mark: str, stop: str = "") -> bool:
         """Call after the last turn and sync. This closes the ticket books, even with no mark."""
         for end in (link.end for link in self):
             end.tickets.leave()
-            if mark and end.replica.has_had_history:
-                end.replica.save(end.succession.bequest(mark))
+            own_mark = mark if end.replica.has_had_history else ""
+            own_stop = stop if end.replica.has_had_history or end.succession.follows_stop else ""
+            if own_mark or own_stop:
+                end.replica.save(end.succession.bequest(own_mark, own_stop))
         return self.log.last_sync()
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:

@@ -10,6 +10,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 
+from entlink.link.usage.counting import MAX_ENTRIES
 from entlink.model.time import NEVER
 from entlink.records.stretches import Times, fused, longest, widened, within, without
 from entlink.wire.queries import Certainty, Coverage, Period
@@ -36,6 +37,8 @@ class Latest(Struct, frozen=True, array_like=True, order=True):
     is_removed: bool = False
     open: tuple[int, ...] = ()
     refusals_ms: int = 0
+    series: tuple[int, int] = (0, 0)
+    """The last series that the end has counted, and its count."""
 
 
 class Asked(Struct, frozen=True):
@@ -86,8 +89,15 @@ class Known(Struct, array_like=True, tag=2):
             else:
                 self.presumed = widened(self.presumed, ((cold_ms - 1, cold_ms),))
         self.ends.pop("", None)
+        earlier = self.ends.pop(node, Latest())
+        counted = {first: count for first, (count, *_) in span.counts.series.items()}
+        if not span.after_ms and span.since_ms < earlier.until_ms < until_ms:
+            first, count = earlier.series
+            if counted.get(first, 0) < count and len(counted) < MAX_ENTRIES:  # Both disks are old.
+                self.presumed = widened(self.presumed, ((earlier.until_ms - 1, until_ms),))
+        series = max([*counted.items(), earlier.series if span.after_ms else (0, 0)])
         refusals_ms = min(span.refusals_ms, cut_ms)
-        self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms)
+        self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms, series)
         return self.ends[node]
 
     def add_old(self, old: OldUsage) -> None:
@@ -117,7 +127,9 @@ class Known(Struct, array_like=True, tag=2):
         return max(self.ends.values(), default=Latest())
 
     def has_lapsed(self, opened: int, admitted_ms: int) -> bool:
-        return admitted_ms < (latest := self.latest).until_ms and opened not in latest.open
+        """After a clock was set back, the span that came last is not the one that ends last."""
+        latest, last_heard = self.latest, next(reversed(self.ends.values()), Latest())
+        return admitted_ms < latest.until_ms and opened not in (*latest.open, *last_heard.open)
 
     @property
     def through_ms(self) -> int:
@@ -147,7 +159,7 @@ class Known(Struct, array_like=True, tag=2):
         gaps = *lost, *within(self.incomplete, began_ms, NEVER), (began_ms, self.dropped_ms), *short
         presumed += within(self.presumed, began_ms, NEVER)
         head = () if self.is_from_start else ((began_ms - RECALLED_MS, began_ms),)
-        tail = (self._verified_ms(asked), now_ms)
+        tail = (self._verified_ms(asked), max(now_ms, asked.since_ms + 1))
         since_s = max(began_ms, self.dropped_ms) // 1000
         found = Coverage(asked.link, "complete", since_s, self.through_ms // 1000)
         found.gaps, found.presumed, found.unverified = (
@@ -175,9 +187,10 @@ def certainty(coverage: Coverage, since_s: int, until_s: int) -> Certainty:
     """The state of the link's figures for this time."""
     if coverage.since_s is None:
         return "unavailable"
+    tail = [(start, NEVER) for start, _ in coverage.unverified if start >= coverage.since_s]
     doubts: tuple[tuple[Certainty, list[Period]], ...] = (
         ("incomplete", coverage.gaps),
-        ("unverified", coverage.unverified),
+        ("unverified", coverage.unverified + tail),  # The store's own clock may be behind.
         ("presumed", coverage.presumed),
     )
     for state, times in doubts:

@@ -48,6 +48,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     has_large_archive: bool = False
     is_current: bool = False
     """It knows that its disk is not old, even if it has restarted."""
+    follows_stop: bool = False
+    """Its folder says that the disk is as a clean stop left it."""
     covered: Covered = Covered()
     counts: Counts = field(default_factory=Counts)
 

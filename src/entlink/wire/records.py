@@ -233,7 +233,7 @@ class Record(Struct, array_like=True):
     ordinal: int = 0
     """The `opened` of its series' first order, and its number in that series. See `Counts`."""
     were_stops_planned: bool = False
-    """At each time when both ends restarted, one was sure that its disk was not old."""
+    """Each such restart of both ends followed a clean stop, so the disks were not old."""
 
     @property
     def granted(self) -> int:
@@ -293,7 +293,7 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     rests: bool = False
     """The link is drained, so its devices make no attempts, and its open orders wait."""
     is_planned: bool = False
-    """It is cold, but an end has the very disk that it left in a clean stop."""
+    """It is cold, but follows a clean stop, so that the disks are not both old."""
 
 
 class Drains(Struct, frozen=True, array_like=True, omit_defaults=True, tag=28):
@@ -541,6 +541,8 @@ class Covered(Struct, frozen=True, array_like=True, tag=112):
     """An earlier release, which did not count, has admitted any orders before this time."""
     founded_ms: int = 0
     """The link surely had no order before this time. Two empty disks cannot tell by themselves."""
+    closed_ms: int = 0
+    """The start of the last mark's hour. A small step of a clock dates no order before it."""
 
     def marked(self, ms: int) -> "Covered":
         times = astuple(self)

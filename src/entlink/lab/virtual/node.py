@@ -58,6 +58,8 @@ class NodeProcess(Process):
         self.living_clients: set[str] = set()
         self.is_restored = False
         """The mark that `entlink restore` leaves for the next start."""
+        self.is_supervised = True
+        """Whether a supervisor with take-over vouches for a clean stop, as well as the folder."""
         self.ticket_notes = TicketNotes([0] * _NOTE_WORDS)
         self.node: Node
         self._network = network
@@ -89,7 +91,7 @@ class NodeProcess(Process):
             elif job:
                 self.node.synced(attempt(job), self.now(), NEVER)
         self._last_mark = str(self.loop.now)
-        return self.node.links.bequeath(self._last_mark)
+        return self.node.links.bequeath(self._last_mark * self.is_supervised, self._last_mark)
 
     def reboot(self) -> None:
         """Follows a kill: the clock starts anew, and the notes are erased."""
@@ -205,7 +207,7 @@ class NodeProcess(Process):
             self.node.use_wall_clock(lambda: WALL_CLOCK_NS + self.loop.now + sum(self.skews_ns))
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
-            self.node.links.inherit(mark)
+            self.node.links.inherit(mark * self.is_supervised, [mark])
             self.node.use_ticket_notes(self.ticket_notes)
             if self.timing.lifelines:
                 self.node.use_lifelines(lambda text: text in self.living_clients if text else None)

@@ -60,8 +60,9 @@ class CatchUp:
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
         may_serve: bool = True,
         is_current: bool = False,
+        follows_stop: bool = False,
     ) -> None:
-        """The last three come from this end's `Succession`."""
+        """The last four come from this end's `Succession`."""
         self.sent_all = False
         """Whether the backlog is all sent. From then on, facts go to the peer as they happen."""
         self.cold = restarted
@@ -107,6 +108,7 @@ class CatchUp:
             can_lend=deferral.can_lend(book),
             has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
             is_current=is_current or not restarted,
+            follows_stop=follows_stop and restarted,
             covered=book.covered,
             counts=book.counting.of_orders(),
         )
@@ -117,9 +119,10 @@ class CatchUp:
         return self._merged_here and self._merged_there
 
     @property
-    def is_either_current(self) -> bool:
-        """Whether an end that has served the link knows that its disk is not old."""
-        return any(end and end.is_current and end.marks.epoch for end in (self._mine, self._theirs))
+    def are_disks_vouched_for(self) -> bool:
+        """Whether an end that has served knows its disk not to be old, or both stopped cleanly."""
+        ends = [end for end in (self._mine, self._theirs) if end and end.marks.epoch]
+        return any(end.is_current for end in ends) or sum(end.follows_stop for end in ends) == 2
 
     @property
     def has_lost_history(self) -> bool:
@@ -195,9 +198,14 @@ class CatchUp:
         began_ms = min(mine.covered.began_ms, other.began_ms)
         counted_ms = min(mine.covered.counted_ms, other.counted_ms)
         self._cover(began_ms=began_ms, lost_ms=lost_ms, counted_ms=counted_ms)
+        self._cover(closed_ms=max(mine.covered.closed_ms, other.closed_ms))
         if other.founded_ms == began_ms:
             self._cover(founded_ms=began_ms)
         if is_sure and (book.epoch or not theirs.marks.epoch):
+            return
+        if mine.follows_stop and theirs.follows_stop and not theirs.is_current:
+            since_ms, cold_ms = mine.covered.since_ms, mine.covered.cold_ms
+            self._cover(since_ms=max(since_ms, other.since_ms), cold_ms=max(cold_ms, other.cold_ms))
             return
         if theirs.is_current and theirs.marks.epoch:  # Its counts reach as far back as it says.
             self._cover(since_ms=max(other.since_ms, min(mine.covered.since_ms, counted_ms)))

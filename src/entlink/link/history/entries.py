@@ -62,6 +62,8 @@ class Bequeathed(Struct, frozen=True, array_like=True, tag=31):
     mark: str
     """The supervisor gave this to that process, and tells it only to the next."""
     incarnation: int
+    stop: str = ""
+    """The name of that stop in the network's folder, which the next start erases."""
 
 
 class Removed(Struct, frozen=True, array_like=True, tag=23):

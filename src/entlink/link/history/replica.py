@@ -217,6 +217,7 @@ class Replica:
                 paired=self._succession.paired,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
                 is_current=self.has_had_history,
+                follows_stop=self._succession.follows_stop,
             )
 
     def go_alone(self) -> None:

@@ -3,6 +3,8 @@
 If they are not, their predecessors may still be serving the link, or hold orders that these lack.
 """
 
+from collections.abc import Collection
+
 from entlink.link.history.book import Book
 from entlink.link.history.entries import Bequeathed, Paired
 from entlink.model.config import LinkEnd
@@ -13,18 +15,27 @@ class Succession:
         self._book = book
         self.config = config
         self._has_inherited = False
+        self.follows_stop = False
+        """Whether the folder says that the disk is as a clean stop left it.
 
-    def bequest(self, mark: str) -> Bequeathed:
-        return Bequeathed(mark, self.config.parties.own.number)
-
-    def inherit(self, mark: str) -> None:
-        """Call at the start, with the mark of the process just before this one.
-
-        The mark shows only that the log is the right one. The other files must be sound too.
+        A snapshot of the whole machine would say so too, so only bills rely on this.
         """
-        book = self._book
+
+    def bequest(self, mark: str, stop: str) -> Bequeathed:
+        return Bequeathed(mark, self.config.parties.own.number, stop)
+
+    def inherit(self, mark: str, stops: Collection[str]) -> None:
+        """Call at the start, with the mark of the process just before this one, and its stops.
+
+        These show only that the log is the right one. The other files must be sound too.
+        """
+        book, left = self._book, self._book.bequeathed
         is_damaged = book.link in book.lacking or book.link in book.unread_links
-        self._has_inherited = book.bequeathed == self.bequest(mark) and not is_damaged
+        if left and left.incarnation == self.config.parties.own.number and not is_damaged:
+            self._has_inherited = bool(mark) and left.mark == mark
+            self.follows_stop = (
+                bool(left.stop) and left.stop in stops and not book.lacks.is_restored
+            )
 
     @property
     def has_missed_nothing(self) -> bool:

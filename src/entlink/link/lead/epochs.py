@@ -120,7 +120,7 @@ class Epochs:
         if is_first:
             end.tickets.judge(is_cold=catch_up.cold)
         self.current = self._new(cold=catch_up.cold and is_first)
-        if self.current.cold and catch_up.is_either_current:
+        if self.current.cold and catch_up.are_disks_vouched_for:
             self.current = replace(self.current, is_planned=True)
         if catch_up.has_lost_archive and is_first:
             self.current = replace(self.current, after_loss=True)

@@ -7,6 +7,7 @@ Both ends may jump together, so after a jump of its own the lead asks the follow
 
 from collections.abc import Callable
 
+from entlink.link.history.book import Book
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, SECOND
@@ -21,8 +22,8 @@ _UNSET_BEFORE_NS = 1_700_000_000 * SECOND
 
 
 class Calendar(metaclass=Slotted):
-    def __init__(self, wall_ns: Callable[[], int], channel: Channel, *, leads: bool) -> None:
-        self._leads = leads
+    def __init__(self, wall_ns: Callable[[], int], channel: Channel, book: Book) -> None:
+        self._book, self._leads = book, book.leads
         self._wall_ns = wall_ns
         self._channel = channel
         self._offset_ns: int | None = None
@@ -81,5 +82,7 @@ class Calendar(metaclass=Slotted):
         if self._offset_ns is not None and abs(own - now - self._offset_ns) > TOLERANCE_NS:
             theirs = now + self._offset_ns
             if theirs > _UNSET_BEFORE_NS and 2 * abs(theirs - link_now) < abs(theirs - own):
-                return theirs // MS
-        return own // MS
+                own = theirs
+        if (ms := own // MS) < (closed_ms := self._book.covered.closed_ms):
+            return closed_ms if closed_ms - ms <= TOLERANCE_NS // MS else ms  # It may be billed.
+        return ms

@@ -20,6 +20,7 @@ from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.rules import has_lost_nothing
 from entlink.link.order import LinkOrder
+from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.counting import news_since
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
@@ -27,12 +28,14 @@ from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Marked, WantMark
 from entlink.wire.recording import Copies, OpenOrder, Span
 from entlink.wire.records import Counts, Record
+from entlink.wire.usage import HOUR_MS
 
 IDLE_MARK_NS = 60 * SECOND
 _MAX_UNSAFE = 8
 _PASSAGE_MS = 1000
 """The lead's time has surely once reached the follower within this."""
 
+_TOLERANCE_MS = TOLERANCE_NS // MS
 _NO_NEWS = None, (), (), 0, 0, 0, (0, 0), False
 
 TakeCopies = Callable[[Copies, bool, int], None]
@@ -66,6 +69,8 @@ class Mark:
     is_urgent: bool
     is_echoed: bool
     is_alone: bool = False
+    is_held_back: bool = False
+    """It leaves out an order that may have been acknowledged, so it answers no question."""
     taken_at: int = 0
     counts: Counts = field(default_factory=Counts)
 
@@ -125,6 +130,13 @@ class Coverage:
         """The latest that the calendar showed at this time of the node's. It needs a `mark`."""
         return self._offset_ms + at // MS
 
+    def calendar_ms(self, now: int) -> int:
+        """A follower goes by its own clock only while that agrees with the lead's last mark."""
+        ms, offset_ms = self._time_ms(now), self._lead_offset_ms
+        if offset_ms is not None and abs(offset_ms + now // MS - ms) > _TOLERANCE_MS:
+            return offset_ms + now // MS
+        return ms
+
     def span(self, whole_ms: int, hurry: int, told: Told) -> Span | None:
         """The store has been sent this end's `records`, and all that it has filed since `whole_ms`.
 
@@ -146,11 +158,11 @@ class Coverage:
             mark.ms,
             lost_ms,
             [order.record.opened for order in self.records if self.is_open(order)],
-            self.is_removed,
+            self.is_removed and not mark.is_held_back,
             covered.began_ms,
             covered.cold_ms,
             mark.is_alone,
-            hurry,
+            0 if mark.is_held_back else hurry,
             presumed_ms=max(lost_ms, floor_ms, covered.missed_ms, counts.since_ms),
             refusals_ms=mark.ms - max(mark.taken_at - self._audience.totals_at, 0) // MS,
             counts=news_since(counts, told.counts),
@@ -176,7 +188,10 @@ class Coverage:
         if self._news:
             self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
         is_busy = self._replica.facts != self._marked_facts
-        is_due = is_busy or now - self._marked_at >= IDLE_MARK_NS
+        has_jumped = (
+            self._book.leads and abs(self._time_ms(now) - self.latest_ms(now)) > _TOLERANCE_MS
+        )
+        is_due = is_busy or has_jumped or now - self._marked_at >= IDLE_MARK_NS
         if self._is_sure_alone(now) and (is_due or self.unsafe):
             self._mark_alone(False, now)
         return is_due and not self.unsafe and self._mark(now, Pace.ONCE if is_busy else Pace.LATER)
@@ -248,9 +263,12 @@ class Coverage:
         """A removed link is not new, so disks that know nothing of it have lost its records."""
         covered = self._book.covered
         may_begin = covered.began_ms < NEVER or not self.is_removed
-        if may_begin and (marked := covered.marked(mark.ms)) != covered:
+        marked, closed_ms = covered.marked(mark.ms), mark.ms - mark.ms % HOUR_MS
+        if not 0 <= covered.closed_ms - mark.ms <= _TOLERANCE_MS:
+            marked = replace(marked, closed_ms=closed_ms)
+        if may_begin and marked != covered:
             self._replica.save(marked, urgent=True)
-        elif mark.ms < max(covered.since_ms, self._book.counting.counts.since_ms):
+        if mark.ms < max(marked.since_ms, self._book.counting.counts.since_ms):
             self._early_ms = min(self._early_ms, mark.ms)
         offset_ms = mark.ms + passage_ms - now // MS
         self._offset_ms = max(self._offset_ms, offset_ms) if passage_ms else offset_ms
@@ -285,6 +303,7 @@ class Coverage:
                     records[order] = self._safe_part(order)
                 elif order.record.book or not (order.cancelled and self._replica.has_merged):
                     mark.ms = min(mark.ms, order.record.admitted_ms)  # It may not be refused.
+                    mark.is_held_back = True
             mark.counts = self._book.counting.of_orders(order.record for order in records)
             self.unsafe.append(_Copies((0, 0), records, mark))
             self.take_safe()

@@ -68,10 +68,10 @@ class RunningTotals:
 
     def take_news(
         self,
-        wall_offset_ns: int,
+        offset_of: Callable[[str], int],
         count_refusals: Callable[[str, int, int, int], None] | None = None,
     ) -> Totals | None:
-        """Those that have changed since the last call. The wall clock is ahead by this offset.
+        """Those that have changed since the last call. A link's calendar is ahead by its offset.
 
         `count_refusals` gets a link, an hour, the run and a number of new refusals.
         """
@@ -84,8 +84,9 @@ class RunningTotals:
             news.holds.append(HoldTotal(*held, qubits, held_ns // US))
         for (link, flow, app_id, reason, cause), new in self._new_refusals.items():
             assert reason is not None
+            offset_ns = offset_of(link)
             latest = [
-                RefusedOrder(t.name, t.receiver, t.terms, quote, (at + wall_offset_ns) // MS)
+                RefusedOrder(t.name, t.receiver, t.terms, quote, (at + offset_ns) // MS)
                 for t, quote, at in new.latest
             ]
             key = link, latest[0].at_ms // HOUR_MS, flow, app_id, reason, cause

@@ -350,8 +350,14 @@ class Recording:
             if link in self._links:
                 self._links[link].end.book.counting.refused(hour, run, more)
 
+        def offset_of(link: str) -> int:
+            """An order that named no neighbour is dated as on any link."""
+            served = self._links.get(link) or next(iter(self._links.values()), None)
+            wall_ns = served.end.coverage.calendar_ms(now) * MS if served else self._host.wall_ns()
+            return wall_ns - now
+
         self._host.audience.totals_at = now
         if not self._stores:
             self._host.totals.clear()
-        elif totals := self._host.totals.take_news(self._host.wall_ns() - now, count):
+        elif totals := self._host.totals.take_news(offset_of, count):
             self._host.log.spool(totals)

@@ -43,6 +43,8 @@ class Baton(NamedTuple):
     unused_since: int | None = None
     """The part has had no process on this host since this version of the network file."""
     notes: TicketNotes | None = None
+    stops: tuple[str, ...] = ()
+    """The names of the clean stops that it follows, which it reads from the folder itself."""
 
 
 @dataclass(frozen=True)

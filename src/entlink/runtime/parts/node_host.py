@@ -28,6 +28,7 @@ from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
 from entlink.runtime.parts.part import CoreHost
 from entlink.runtime.parts.slow_disk import SlowDisk
+from entlink.runtime.parts.starts import name_of_stop
 from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
@@ -67,7 +68,7 @@ class NodeHost(CoreHost):
         self._disk.bound_reads()
         if is_restored:
             self._node.note_restored(self._remove_mark)
-        self._node.links.inherit(settings.baton.last)
+        self._node.links.inherit(settings.baton.last, settings.baton.stops)
         if settings.baton.notes:
             self._node.use_ticket_notes(settings.baton.notes)
         self._node.use_revocations(self._save_revocation)
@@ -154,10 +155,10 @@ class NodeHost(CoreHost):
         while self._syncer.is_busy:
             self._syncer.finish()
             self.turn()
-        self._node.links.bequeath(self._settings.baton.own)
-        self._ledger.close()
         with suppress(OSError):
             files.write(self._clean_stop, b"", files.PRIVATE)
+        self._node.links.bequeath(self._settings.baton.own, name_of_stop(self._clean_stop))
+        self._ledger.close()
 
     def _send(self, out: Output, now: int) -> None:
         """Pairs get an output of their own. In any other, an arm or a release is more pressing."""

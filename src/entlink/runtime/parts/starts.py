@@ -39,6 +39,15 @@ def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator
             layout.unplanned_starts(node).write_text(str(count + 1))
 
 
+def name_of_stop(mark: Path) -> str:
+    """No copy of the file gives the same name, so a folder that was put back follows no stop."""
+    try:
+        found = os.stat(mark)
+    except OSError:
+        return ""
+    return f"{found.st_ino}:{found.st_ctime_ns}"
+
+
 def greet_neighbours(layout: Layout, node: str) -> None:
     """Tell them that a stopped node should run again, as it cannot do that if it fails to start."""
     with suppress(NetworkError, OSError):

@@ -11,7 +11,7 @@ from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.node_host import NodeHost
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
-from entlink.runtime.parts.starts import noting_start
+from entlink.runtime.parts.starts import name_of_stop, noting_start
 from entlink.runtime.workers import count, ledgers
 from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
@@ -33,7 +33,8 @@ def start_node(
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
     since = options.baton.unused_since or settings.network.revision.number
-    baton = options.baton._replace(unused_since=since)
+    stops = tuple(name_of_stop(layout.clean_stop(name, home)) for home in former_homes)
+    baton = options.baton._replace(unused_since=since, stops=stops)
     with noting_start(layout, name, former_homes) as start:
         settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
         if len(homes) == 1:
