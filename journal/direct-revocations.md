@@ -21,7 +21,7 @@ That first design took the message for the revocation, and [failed in six ways](
 | Where | How it gets there |
 |---|---|
 | The node's secrets | Whichever edit takes a token out of them lists it there, in the same write. So a repeat of the command knows what the first run knew, and each export carries it. |
-| `revoked/NODE/` on a host | From those secrets, from the command, or from another host's report. Older secrets that are exported later change nothing. |
+| `revoked/NODE/` on a host | From those secrets, from a version that no longer names the token, from the command, or from another host's report. Older secrets or versions then change nothing. |
 | A host's report in etcd | It has only the digests that the version still names, so it is empty unless etcd was down. A standby saves them before it takes any version on. |
 
 A version needs no list, as its marks name the tokens that live. That is the compact form, provided that a [first folder from a backup](bugs/first-folder-from-a-backup.md) cannot publish older marks.

@@ -186,6 +186,19 @@ def test_a_repeat_tells_the_node_what_the_first_run_could_not(site, monkeypatch,
     assert is_denied(leaked)
 
 
+def test_a_host_that_goes_back_to_an_earlier_version_brings_no_token_back(site):
+    leaked, there = credential_of(site), site.layout(B)
+    earlier = there.network_file.read_bytes()
+    assert command(site.first, "app", "remove", "alice") == 0
+    site.kill(B)
+    site.etcd.kill()
+    shutil.rmtree(there.version(0).parent)
+    there.network_file.write_bytes(earlier)
+    site.start(B)
+    eventually(lambda: not command(there, "takeover", "trust-files") and site.report("b"))
+    assert is_denied(leaked)
+
+
 def test_a_refused_removal_revokes_nothing(site, capsys):
     assert "told" not in site.said(capsys, "app", "remove", "operator", status=2)
     assert not is_denied(credential_of(site, "operator"))
@@ -268,6 +281,9 @@ def test_a_first_folder_from_a_backup_undoes_no_renewal(site, come_back, capsys)
     assert f"b on {B}" in site.said(capsys, "app", "add", "key", status=2)
     assert command(site.first, "export", B, site.layout(B).directory) == 2
     assert command(site.first, "app", "add", "key", "a") == 0
+    site.etcd.kill()
+    assert "may still work" in site.said(capsys, "app", "remove", "alice", "b", status=2)
+    site.etcd.start()
     shutil.copy(site.layout(B).secrets("b"), site.first.secrets("b"))
     assert command(site.first, "app", "add", "key") == 2  # Its credential is still the leaked one.
     shutil.copy(site.layout(B).credential("b", "alice"), site.first.credential("b", "alice"))

@@ -19,7 +19,7 @@ from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import peek_network
-from entlink.runtime.config.vault import readable_keyrings
+from entlink.runtime.config.vault import load_outdated, readable_keyrings
 from entlink.runtime.errors import NetworkError, first_of
 
 HEARD_WITHIN_S = 2.0
@@ -65,6 +65,8 @@ def _revoke(layout: Layout, scope: Scope, edit: Edit) -> None:
         network = peek_network(layout)
         copies = {Copy(host, node) for node in doomed for host in network.nodes[node].hosts}
         silent = tell(layout, network, doomed, copies, ANSWER_WITHIN_S)
+        outdated = load_outdated(layout)  # They may have later tokens than this folder knows.
+        silent |= {copy for copy in copies if copy.node in outdated}
         result = (
             _warning(silent) if silent else "But each node has been told, and refuses the token"
         )

@@ -1,7 +1,7 @@
 """The tokens that a host knows to be revoked, whatever its secrets and its network file say.
 
 Each is an empty file, which a full disk still has room for, and which no export overwrites. So the
-set only grows, from whichever source: the node's secrets, a command, or another host's report.
+set only grows, from whichever source: the node's secrets, a version, a command or another host.
 """
 
 import os
@@ -47,7 +47,7 @@ def save(layout: Layout, node: str, digests: Iterable[bytes]) -> None:
 
 
 def adopt(layout: Layout, node: str, digests: Iterable[bytes], held: Collection[bytes]) -> None:
-    """Keep those that came with the node's secrets, which have them until they are synced here.
+    """Keep those that the node's files show, and so need no sync here.
 
     Beyond the bound, the oldest are dropped, unless the secrets still hold the token.
     """

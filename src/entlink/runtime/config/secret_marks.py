@@ -113,6 +113,17 @@ def first_awaited(
     return found
 
 
+def withdrawn_tokens(network: Network, node: str, keyring: Keyring) -> list[bytes]:
+    """The digests of those that have been revoked since the version of these secrets' export.
+
+    A new network's secrets, which were copied over this one's, have none.
+    """
+    named = named_for(network, node)
+    is_ours = any(mark(each) in named for some in keyring.shared.values() for each in some)
+    is_later = is_ours and 0 < keyring.exported_at < network.revision.number
+    return [digest for _, digest in keyring.tokens if is_later and mark(digest) not in named]
+
+
 def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:
     return usable_keyring(network, part, load_keyring(layout, part))
 

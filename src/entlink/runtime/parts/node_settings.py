@@ -15,7 +15,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.config.recorders import recorder_configs, recorder_key
-from entlink.runtime.config.secret_marks import usable_keyring
+from entlink.runtime.config.secret_marks import usable_keyring, withdrawn_tokens
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import answer_recorders, server_context
@@ -86,10 +86,11 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     ids = application_ids.in_version(
         application_ids.load(layout, name, held), network, name, held, keyring
     )
-    tokens, exported = {at for _, at in held.tokens}, [at for _, at in held.revoked or ()]
+    tokens = {digest for _, digest in held.tokens}
+    dead = [digest for _, digest in held.revoked or ()] + withdrawn_tokens(network, name, held)
     with suppress(OSError):
-        revocations.adopt(layout, name, exported, tokens)
-    revoked = revocations.load(layout, name).union(exported)
+        revocations.adopt(layout, name, dead, tokens)
+    revoked = revocations.load(layout, name).union(dead)
     if old:  # Its disk may have failed to save one.
         revoked |= old.revoked & tokens
     else:
