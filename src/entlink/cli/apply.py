@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import asdict
 
 from entlink.cli import numbers
-from entlink.cli.init import read_calibrations, warn_of_exposed_links
+from entlink.cli.init import name_new_stores, read_calibrations, warn_of_exposed_links
 from entlink.cli.options import add_directory, confirm, layout_of
 from entlink.cli.reload import announce, reload_here
 from entlink.cli.remove import check_none_copies
@@ -45,6 +45,7 @@ def run(args: argparse.Namespace) -> int:
 def _approve(args: argparse.Namespace, before: Network, after: Network) -> bool:
     lines = list(_differences(before, after))
     print(*lines or [f"{args.dir / 'network.json'} already matches {args.links}."], sep="\n")
+    name_new_stores(before, after)
     warn_of_exposed_links(after)
     if args.dry_run:
         return False

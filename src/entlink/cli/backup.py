@@ -19,7 +19,7 @@ from entlink.cli import steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.cli.signals import tidying_on_signals
-from entlink.runtime.config import files
+from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import RECORDER_PREFIX
 from entlink.runtime.config.network_file import load_network
@@ -53,10 +53,12 @@ def own_store(layout: Layout, name: str) -> Place:
     if name not in (network := load_network(layout)).recorders:
         raise CommandError(f"the network has no recorder {name!r}")
     place, host = place_of(layout, network, name), network.recorders[name].host
+    has_left = incarnations.runs_elsewhere(layout, network, name)
     network.recorders, answers = {name: network.recorders[name]}, False
     with suppress(NoStore), asking_store(layout, network, steering.LEAST_WAIT_S) as store:
         answers = bool(store.ask(GetHealth(), Health))
-    if place.file and (not layout.is_for(host) or (answers and not locks.is_running(layout, name))):
+    is_elsewhere = (answers or has_left) and not locks.is_running(layout, name)
+    if place.file and (not layout.is_for(host) or is_elsewhere):
         raise CommandError(f"{name} does not run from {layout.directory}: do this on {host}")
     return place
 

@@ -181,6 +181,11 @@ def describe(network: Network) -> str:
     )
 
 
+def name_new_stores(before: Network, after: Network) -> None:
+    for name in sorted(after.recorders.keys() - before.recorders.keys()):
+        print(f"{name} is added on {after.recorders[name].host}, so that two hosts have the bills.")
+
+
 def warn_of_exposed_links(network: Network) -> None:
     if links := exposed_links(network):
         print(exposure(links))

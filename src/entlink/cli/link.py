@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from entlink.cli import numbers
-from entlink.cli.init import read_calibrations, warn_of_exposed_links
+from entlink.cli.init import name_new_stores, read_calibrations, warn_of_exposed_links
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.model.physics import Calibration
@@ -44,8 +44,10 @@ def run(args: argparse.Namespace) -> int:
         headings = ["link", "station", *Calibration.__struct_fields__[:shown]]
         print(*columns([name.upper() for name in headings], rows), sep="\n")
     elif args.action == "add":
+        before = peek_network(layout)
         announce(layout, changes.add_links(layout, read_calibrations(args.links), args.host))
-        warn_of_exposed_links(peek_network(layout))
+        name_new_stores(before, after := peek_network(layout))
+        warn_of_exposed_links(after)
     else:
         announce(layout, changes.remove_link(layout, args.link))
     return 0

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from entlink import Client, EntlinkError, InvalidRequest
 from entlink.cli import copies, steering, wishes
 from entlink.cli.errors import CommandError
-from entlink.cli.init import warn_of_exposed_links
+from entlink.cli.init import name_new_stores, warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.cli.signals import tidying_on_signals
@@ -40,7 +40,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.departure import Depth, left_by_force
 from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
-from entlink.runtime.recorder.leaving import records_at_stake
+from entlink.runtime.recorder.leaving import records_at_stake, stayers
 from entlink.wire.client_messages import LinkReport, Report
 
 _ANSWER_WITHIN_S = 5
@@ -91,6 +91,7 @@ def run(args: argparse.Namespace) -> int:
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
     to_drain, failures = [] if args.now else running, list[str]()
     asked = {node: network.incarnation(node).number for node in readings}
+    asked |= {} if args.force else stayers(network, hosts)
     with_records = {*running} | moving - network.nodes.keys()
     if network.takeover or not to_drain:
         left += _check_stores(layout, network, with_records, is_forced=args.force)
@@ -117,7 +118,8 @@ def run(args: argparse.Namespace) -> int:
         print(f"The drain or stop of {', '.join(were_held)} does not go along to another host.")
     if silent:
         print(f"Any outcomes that are unsaved at {', '.join(silent)} stay behind, with no drain.")
-    warn_of_exposed_links(load_network(layout))
+    name_new_stores(network, after := load_network(layout))
+    warn_of_exposed_links(after)
     _say_what_follows(layout, network, hosts)
     if waiting:
         links = " ".join(waiting) if len(waiting) <= MAX_NAMED else "--all"
@@ -146,8 +148,9 @@ def _have_hosts_move(
     incarnations.check_unmoved(network := load_network(layout), unmoved)
     board, parts = Board(layout, network), network.parts
     ready = [part for part, host in hosts.items() if host == parts[part].standby]
+    heirs = {name: unmoved[name] for name in unmoved.keys() & network.recorders.keys()}
     asked = wishes.wishes_for(
-        network, board.notices(), ready, to_drain, args.timeout, is_forced=args.force
+        network, board.notices(), ready, to_drain, args.timeout, is_forced=args.force, stayers=heirs
     )
     moved = {part: at for part, at in hosts.items() if all(part not in w.parts for w in asked)}
     if moved:  # These go first, so that nothing is left for this command to do.

@@ -19,7 +19,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import listed
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
-from entlink.runtime.recorder.leaving import records_at_stake
+from entlink.runtime.recorder.leaving import records_at_stake, stayers
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -52,7 +52,8 @@ def run(args: argparse.Namespace) -> int:
         at_stake = [] if args.force else records_at_stake(layout, network, [args.name], gone=True)
         if at_stake:
             raise CommandError(f"nothing was changed. {listed(at_stake)}.\nWait, or add --force")
-        announce(layout, changes.remove_recorder(layout, args.name))
+        heirs = {} if args.force else stayers(network, [args.name])
+        announce(layout, changes.remove_recorder(layout, args.name, heirs))
     elif args.action in recorders:
         run_part(layout, args.action, PartOptions())
     else:

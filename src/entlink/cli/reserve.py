@@ -20,6 +20,7 @@ from entlink.cli import numbers, pairs
 from entlink.cli.errors import CommandError
 from entlink.cli.numbers import plain
 from entlink.cli.printer import Printer
+from entlink.cli.times import read_time
 from entlink.client.calls.windows import Window
 from entlink.client.errors import Refused
 from entlink.model.orders import Quote, Reason
@@ -92,6 +93,6 @@ def _why(quote: Quote) -> str:
 
 def _time(text: str) -> datetime:
     with suppress(ValueError):
-        if (time := datetime.fromisoformat(text)).tzinfo and time.year < 9000:
+        if (time := read_time(text)).tzinfo and time.year < 9000:
             return time
     raise argparse.ArgumentTypeError(f"{text!r} is no time with a zone, such as 2027-01-11T14:00Z")

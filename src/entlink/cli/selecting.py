@@ -3,23 +3,36 @@
 import argparse
 import re
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC
 
 from entlink.cli.errors import CommandError
+from entlink.cli.times import read_time
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.monitor.forms import moment
-from entlink.monitor.records import lacking_links
+from entlink.monitor.records import lacking_links, pages
 from entlink.monitor.usage_report import some
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore
-from entlink.wire.queries import END_HOUR, FIRST_HOUR, GetUsage, Selection, UsageAnswer
+from entlink.wire.queries import (
+    END_HOUR,
+    FIRST_HOUR,
+    GetLevels,
+    GetUsage,
+    LevelsAnswer,
+    ListWindows,
+    Selection,
+    UsageAnswer,
+    WindowsAnswer,
+)
 from entlink.wire.usage import HOUR_S
+
+_EXAMPLES = "2027-01, 2027-01-08, 2027-01-08T17 or 2027-01-08T00+01:00"
 
 
 def add_period(parser: argparse.ArgumentParser) -> None:
-    first = "the first hour, such as 2027-01, 2027-01-08, 2027-01-08T17 or 2027-01-08T00+01:00"
+    first = f"the first hour, such as {_EXAMPLES}"
     last = "the first hour to leave out"
     parser.add_argument("--since", type=_hour, default=FIRST_HOUR, metavar="TIME", help=first)
     parser.add_argument("--until", type=_hour, default=END_HOUR, metavar="TIME", help=last)
@@ -60,7 +73,7 @@ def selection_of(args: argparse.Namespace) -> Selection:
 
 
 def check_names(of: Selection, network: Network, store: BlockingStoreClient) -> None:
-    """An earlier or edited network file may lack a link that the store has."""
+    """An earlier or edited network file may lack a link or an application that the store has."""
     known = {*network.links, *network.removals}
     if not (known >= {*of.links} and network.nodes.keys() >= {*of.nodes}):
         with suppress(NoStore):
@@ -69,18 +82,27 @@ def check_names(of: Selection, network: Network, store: BlockingStoreClient) -> 
         raise CommandError(f"the network has never had a link {link!r}")
     for node in sorted({*of.nodes} - {end for link in known for end in ends_of(link)}):
         network.node(node)
-
-
-def unknown_applications(of: Selection, network: Network) -> list[str]:
-    """A note for each. It is no error, as the store keeps a removed application's orders."""
-    known = {
+    present = {
         name
-        for node, entry in network.nodes.items()
+        for node, entry in (network.nodes.items() if of.apps or of.receivers else ())
         for app in entry.applications
         for name in (app, f"{node}/{app}")
     }
-    unknown = sorted({*of.apps, *of.receivers} - known)
-    return [f"The network now has no application {name!r}." for name in unknown]
+    for name in sorted({*of.apps, *of.receivers} - present):
+        roles = Selection(apps=(name,)), Selection(receivers=(name,))
+        if not any(_has_records(store, role) for role in roles):
+            raise CommandError(
+                f"the network has no application {name!r}, and the store has no records of one"
+            )
+
+
+def _has_records(store: BlockingStoreClient, of: Selection) -> bool:
+    """Old usage has no service levels, and a refused order or a window is no usage."""
+    return (
+        any(page.rows for page in pages(store, GetUsage(of, "total", limit=1), UsageAnswer))
+        or any(page.levels for page in pages(store, GetLevels(of), LevelsAnswer))
+        or any(page.rows for page in pages(store, ListWindows(of, limit=1), WindowsAnswer))
+    )
 
 
 def doubts_about(
@@ -105,9 +127,9 @@ def doubts_before(hour: int, of: Selection) -> list[str]:
 
 def _hour(text: str) -> int:
     try:
-        time = datetime.fromisoformat(f"{text}-01" if re.fullmatch(r"\d{4}-\d\d", text) else text)
+        time = read_time(text)
     except ValueError:
-        message = f"{text!r} is no time such as 2027-01, 2027-01-08 or 2027-01-08T17"
+        message = f"{text!r} is no time such as {_EXAMPLES}"
         raise argparse.ArgumentTypeError(message) from None
     hour, rest_s = divmod(time.replace(tzinfo=time.tzinfo or UTC).timestamp(), HOUR_S)
     if rest_s:

@@ -18,6 +18,7 @@ from entlink.cli.signals import tidying_on_signals
 from entlink.client.credential import CredentialSource
 from entlink.model.config import History
 from entlink.runtime import linux
+from entlink.runtime.config.incarnations import runs_elsewhere
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
@@ -67,9 +68,11 @@ def own_layout(args: argparse.Namespace) -> Layout:
 
 def is_placed_here(layout: Layout, node: str) -> bool:
     """The first folder has every node's secrets, and the disks of those that have moved away."""
-    host = load_network(layout).node(node).host
+    host = (network := load_network(layout)).node(node).host
     if locks.is_running(layout, node):
         return True
+    if runs_elsewhere(layout, network, node):
+        return False
     supervisors = set(filter(locks.is_supervisor, locks.running(layout)))
     if supervisors and supervisors.isdisjoint(map(locks.supervisor_name, (host, None))):
         return False

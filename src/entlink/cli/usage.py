@@ -69,8 +69,7 @@ def run(args: argparse.Namespace) -> int:
         links = report.links_in(chain([first], answers), expected, is_chosen)
         (report.write_json if args.json else write)(links, sys.stdout)
     sys.stdout.flush()
-    notes = *selecting.unknown_applications(of, network), *_namesakes(layout, report.ids)
-    for note in (*notes, *report.notes(store.client.ahead_s)):
+    for note in (*_namesakes(layout, report.ids), *report.notes(store.client.ahead_s)):
         print(note, file=sys.stderr)
     return {"complete": 0, "presumed": 3}.get(report.state, 1)
 

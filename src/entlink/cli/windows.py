@@ -9,6 +9,7 @@ import time
 from msgspec.structs import replace
 
 from entlink.cli.asking import add_network_options
+from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.cli.reserve import show
 from entlink.cli.selecting import add_filters, add_forms, check_names, selection_of
@@ -30,6 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout, of = layout_of(args), selection_of(args)
+    if of.receivers:
+        raise CommandError("a window has no receiver: select it by --app, --link or --node")
     with store_of(layout, args.timeout, of.links) as store:
         check_names(of, network := load_network(layout), store)
         rows = [row for page in pages(store, ListWindows(of), WindowsAnswer) for row in page.rows]

@@ -3,7 +3,7 @@
 import os
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ def wishes_for(
     timeout_s: float,
     *,
     is_forced: bool,
+    stayers: Mapping[str, int],
 ) -> list[Move]:
     """One for each host that has a node to drain. A repeated command takes up the earlier ones."""
     by_host: defaultdict[str, dict[str, int]] = defaultdict(dict)
@@ -41,7 +42,8 @@ def wishes_for(
                 f"nothing was moved. {nodes[0]} cannot be drained, as {host} does not follow etcd."
                 "\nMend that. To leave its unsaved outcomes behind instead, add --now."
             )
-        wish = Move(os.urandom(8).hex(), host, own, nodes, timeout_s, is_forced)
+        relied_on = {**stayers} if own.keys() & network.recorders.keys() else {}
+        wish = Move(os.urandom(8).hex(), host, own, nodes, timeout_s, is_forced, stayers=relied_on)
         earlier = (at for at in notices.moves.values() if _terms_of(at) == _terms_of(wish))
         wishes.append(next(earlier, wish))
     return wishes

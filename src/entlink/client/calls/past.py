@@ -39,7 +39,7 @@ def past_orders(
     until_s: int | None = None,
     peer: str | None = None,
     newest_first: bool = False,
-    after: str = "",
+    after: str | None = None,
     limit: int = wire.MAX_PAGE_ROWS,
 ) -> Steps[OrderPage]:
     """One page of the orders that this application placed or accepted, by hour and link.
@@ -47,7 +47,7 @@ def past_orders(
     Times are whole hours, in seconds since 1970. Raises `StoreUnavailable` if no store answers.
     """
     scope = {"since_s": since_s, "until_s": until_s, "peer": peer, "newest_first": newest_first}
-    page, doubts = wire.PastOrders(0, [], after), dict[str, Coverage]()
+    page, doubts = wire.PastOrders(0, [], after or ""), dict[str, Coverage]()
     while not page.rows and page.next is not None:
         fields = {**scope, "after": page.next, "limit": limit}
         page = yield from _ask_store(client, wire.GetPastOrders, wire.PastOrders, fields)

@@ -46,6 +46,16 @@ def is_loopback(host: str) -> bool:
     return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
 
 
+def may_be_local(host: str) -> bool:
+    """Only an address can be told to be another machine's."""
+    try:
+        with socket.socket(family_of(host)) as probe:
+            probe.bind(listening_address(Endpoint(host, 0)))
+    except OSError:
+        return False
+    return True
+
+
 def machine(host: str) -> str:
     """The same for two hosts that are known to share their ports."""
     if ":" in host and _is_numeric(host):

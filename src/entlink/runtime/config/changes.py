@@ -10,7 +10,7 @@ Either way it removes what is left over, so a secret that was revoked is never t
 import contextlib
 import copy
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -85,6 +85,7 @@ def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str
     """A node that is new goes on `host`, or else on a host that has none of its neighbours."""
     with _editing(layout) as (network, edit):
         topology.add_links(network, links, host)
+        _keep_stores_apart(layout, network)
         return _save(layout, network, edit)
 
 
@@ -114,6 +115,7 @@ def match_links(
     for app in sorted(common - {OPERATOR}):
         topology.add_application(network, app, added, None)
     departed.bring_back(network, added)
+    _keep_stores_apart(layout, network)
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
@@ -171,9 +173,9 @@ def add_recorders(layout: Layout, url: str = "", host: str | None = None) -> lis
         return _save(layout, network, edit)
 
 
-def remove_recorder(layout: Layout, name: str) -> list[str]:
-    """Its store stays where it is."""
-    with _editing(layout) as (network, edit):
+def remove_recorder(layout: Layout, name: str, unmoved: Mapping[str, int]) -> list[str]:
+    """Its store stays where it is. `unmoved` is as in `move_parts`."""
+    with _editing(layout, unmoved) as (network, edit):
         if network.recorders.pop(name, None) is None and name not in edit.left.parts:
             raise NetworkError(f"the network has no recorder {name!r}")
         if not network.recorders:
@@ -331,8 +333,22 @@ def move_parts(
         edit.parts = None
         _save_secrets(layout, network, network, None)  # a node may need a certificate there
         incarnations.renumber(layout, network, earlier)
+        _keep_stores_apart(layout, network, hosts)
         _save(layout, network, edit)
         upkeep.follow_addresses(layout, network)
+
+
+def _keep_stores_apart(layout: Layout, network: Network, placed: Container[str] = ()) -> None:
+    """A store that may have bills stays, and gets another beside it. With take-over, a host moves
+    one later. The recorders that an operator has just `placed` stay too."""
+    if network.takeover or len(network.recorders) < 2 or not recorders.share_a_host(network):
+        return
+    host = recorders.emptiest_host(network)
+    used = incarnations.parts_that_may_have_run(layout, network, network.recorders)
+    if unused := [name for name in network.recorders if name not in used and name not in placed]:
+        topology.move(network, unused[-1], host)
+    else:
+        recorders.add(network, "", host, topology.new_port)
 
 
 def set_standbys(layout: Layout, hosts: Mapping[str, str]) -> list[str]:

@@ -14,7 +14,7 @@ from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
 from entlink.model.incarnations import Replaced
 from entlink.runtime.config import application_ids, files
-from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.addresses import machine, may_be_local
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.network_file import save_network
@@ -80,8 +80,11 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
 
 
 def check_unmoved(network: Network, numbers: Mapping[str, int]) -> None:
-    if moved := [part for part, was in numbers.items() if network.incarnation(part).number != was]:
-        raise NetworkError(f"nothing was changed, as {moved[0]} has just moved: run this again")
+    parts = network.parts if numbers else {}
+    for part, was in numbers.items():
+        if part not in parts or network.incarnation(part).number != was:
+            what = "moved" if part in parts else "been removed"
+            raise NetworkError(f"nothing was changed, as {part} has just {what}: run this again")
 
 
 def note_founders(network: Network, before: Network) -> None:
@@ -120,6 +123,15 @@ def stays_by_credentials(layout: Layout, network: Network, nodes: list[str]) -> 
 
 def _has_run_here(layout: Layout, part: str) -> bool:
     return exists(layout.node_disk(part)) or exists(layout.lock(part))
+
+
+def runs_elsewhere(layout: Layout, network: Network, part: str) -> bool:
+    """Whether this is the first folder, and the part has left it by an export or a move."""
+    if layout.is_exported or not exists(layout.whereabouts):
+        return False
+    host = network.parts[part].host
+    serves_host = any(_has_run_here(layout, each) for each in network.parts_on(host))
+    return part in _load(layout, network).stays and not (serves_host and may_be_local(host))
 
 
 def parts_that_may_have_run(

@@ -34,6 +34,8 @@ class Move(Struct, frozen=True, omit_defaults=True):
     """Why it was given up. If `is_made` says so, the version has reached etcd even so."""
     left: list[str] = []
     """What force has left behind."""
+    stayers: dict[str, int] = {}
+    """These recorders have the bills of one that moves, so they must keep these incarnations."""
 
     @property
     def lasts_s(self) -> int:

@@ -63,8 +63,8 @@ def nodes_of(network: Network, recorder: str) -> list[str]:
 def twin_of(network: Network, recorder: str) -> str | None:
     """The recorder whose store this one follows. More than two stores form a ring."""
     own = store_of(network, recorder)
-    others = (each for each in network.recorders if store_of(network, each) != own)
-    return min(others, key=lambda each: (store_of(network, each) < own, each), default=None)
+    others = ((at, each) for each in network.recorders if (at := store_of(network, each)) != own)
+    return min(((at < own, at, each) for at, each in others), default=(None,))[-1]
 
 
 def share_a_host(network: Network) -> bool:
@@ -92,16 +92,27 @@ def add_first(network: Network, url: str, new_port: NewPort, spares: Sequence[st
         add(network, url, None, new_port, spares)
 
 
+def emptiest_host(network: Network, spares: Sequence[str] = ()) -> str:
+    """Of those with the fewest recorders, the first that has a node."""
+    nodes, others = (
+        [at.host for at in some.values()] for some in (network.nodes, network.hardware)
+    )
+    taken = [machine(entry.host) for entry in network.recorders.values()]
+    return min([*nodes, *network.hosts, *spares, *others], key=lambda at: taken.count(machine(at)))
+
+
 def add(
     network: Network, url: str, host: str | None, new_port: NewPort, spares: Sequence[str] = ()
 ) -> str:
-    if host is None:
-        hosts = [*(node.host for node in network.nodes.values()), *network.hosts, *spares]
-        taken = [machine(entry.host) for entry in network.recorders.values()]
-        host = min(hosts, key=lambda each: taken.count(machine(each)))
+    host = host or emptiest_host(network, spares)
     names = (f"{RECORDER_PREFIX}{number}" for number in itertools.count())
     name = next(each for each in names if each not in network.recorders)
     database = without_secrets(url) if url else ""
+    for other in {at.database for at in network.recorders.values()} - {"", database} if url else ():
+        raise NetworkError(
+            f"the network has its records in {other}, and can have only one database. To change "
+            "it, add a recorder with no --records, remove those of the database, and repeat this"
+        )
     network.recorders[name] = RecorderEntry(host, new_port(network, host), database=database)
     return name
 

@@ -17,10 +17,11 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import lines
-from entlink.runtime.recorder.lines import Health, Refresh, Refreshed, Require
+from entlink.runtime.recorder.lines import CheckFile, Health, Refresh, Refreshed, Require
 from entlink.wire.queries import Failure
 
 LEAST_SILENCE_S = 4 * lines.BEAT_S
+_UNKNOWN = "the recorder's files lack this node: export to its host, and reload"
 
 T = TypeVar("T")
 
@@ -37,6 +38,8 @@ class RecorderLine:
         self.health = Health()
         self.close = line.close
         self._line = line
+        self._unknown: dict[str, str] = {}
+        """The nodes that it should fetch from, and has never heard of. It cannot name them."""
         self._failure: NoStore | None = None
         self._silence_s = max(timeout_s, LEAST_SILENCE_S)
 
@@ -62,6 +65,9 @@ class RecorderLine:
             self = cls(name, line, timeout_s)
             self.health = await self.ask(lines.Greeting(caller, recorders.token(secret)), Health)
             if self.health.incarnations.get(name, 0) >= network.incarnation(name).number:
+                unknown = {*recorders.nodes_of(network, name)} - {*(self.health.nodes or ())}
+                self._unknown = dict.fromkeys(sorted(unknown), _UNKNOWN)
+                self.health.absent |= self._unknown
                 return self
             self.close()
             failures.append(f"{name} at {host}:{entry.port}: it has been replaced")
@@ -81,6 +87,8 @@ class RecorderLine:
         except BaseException:
             self.close()
             raise
+        if isinstance(response, Refreshed):
+            response.unanswered |= self._unknown
         if isinstance(response, kind):
             return response
         if isinstance(response, Failure) and response.is_bad_question:
@@ -89,6 +97,11 @@ class RecorderLine:
         why = getattr(response, "message", "its answer makes no sense")
         self._failure = NoStore(f"{self.name}: {why}")
         raise self._failure
+
+    async def check_file(self) -> None:
+        """Raises `NoStore` unless its whole store is sound. That can take minutes."""
+        if trouble := (await self.ask(CheckFile(), Health)).trouble:
+            raise NoStore(f"{self.name}: {trouble}")
 
 
 async def call_all(

@@ -1,9 +1,12 @@
-"""Which records would stay behind if some nodes or recorders left their disks now."""
+"""Which records would stay behind if some nodes or recorders left their disks now.
+
+A store is given up only once one that stays has fetched all its changes, matches its counts, and
+has found its own file sound. The answer holds for as long as the `stayers` keep their disks.
+"""
 
 import asyncio
-from collections.abc import Collection
-from contextlib import closing
-from itertools import starmap
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from typing import TypeVar
 
 from entlink.model.names import ends_of
 from entlink.runtime.config import recorders
@@ -11,9 +14,14 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.recorders import DATABASE
 from entlink.runtime.recorder.asking import NoStore, RecorderLine, call_all
+from entlink.runtime.recorder.holdings import Holdings
 from entlink.runtime.recorder.lines import Refresh, Refreshed
 
 PATIENCE_S = 5
+_ATTEMPTS = 3
+"""A busy store can be read between two pages of its twin's, and is then short for a moment."""
+
+T = TypeVar("T")
 
 
 def records_at_stake(
@@ -31,44 +39,89 @@ def records_at_stake(
         return []
     if not network.recorders:
         return [f"the usage of {nodes[0]} is in no record store until `entlink recorder add`"]
-    links = [n for n in (*network.links, *network.removals) if {*ends_of(n)} & {*nodes}]
-    answers, filled, silent = asyncio.run(_refresh_all(layout, network, links))
-    staying = {name: each for name, each in answers.items() if name not in leavers}
-    problems = [
-        f"no record store that stays has the last records of {node}"
-        for node in nodes
-        if not any(
-            node in recorders.nodes_of(network, name) and node not in each.unanswered
-            for name, each in staying.items()
-        )
-    ]
-    for name in leavers:
-        heirs = (each for heir, each in staying.items() if recorders.twin_of(network, heir) == name)
-        if not (any(h.is_in_step for h in heirs) if name in answers else filled & staying.keys()):
-            problems.append(f"no record store that stays is known to have the bills of {name}")
-    return problems and [*problems, *silent]
+    return asyncio.run(_Inquiry(network, nodes, leavers).run(layout))
 
 
-async def _refresh_all(
-    layout: Layout, network: Network, links: list[str]
-) -> tuple[dict[str, Refreshed], set[str], list[str]]:
-    """Returns the answers of the recorders that work, those of them that have filled themselves
-    from their twins, and why the others do not work."""
-    answers, filled, silent = {}, set(), []
+def stayers(network: Network, parts: Collection[str]) -> dict[str, int]:
+    """The incarnations that must still be in force when these parts leave."""
+    if network.recorders.keys().isdisjoint(parts):
+        return {}
+    return {n: network.incarnation(n).number for n in network.recorders if n not in parts}
 
-    async def refresh(name: str, line: RecorderLine | NoStore) -> None:
-        try:
+
+class _Inquiry:
+    def __init__(self, network: Network, nodes: list[str], leavers: list[str]) -> None:
+        self._network, self._nodes, self._leavers = network, nodes, leavers
+        self._stayers = [name for name in network.recorders if name not in leavers]
+        self._lines: dict[str, RecorderLine] = {}
+        """To the recorders that work."""
+        self._silent: list[str] = []
+
+    async def run(self, layout: Layout) -> list[str]:
+        for name, line in (await call_all(layout, self._network, PATIENCE_S)).items():
             if isinstance(line, NoStore):
-                raise line
-            with closing(line):
-                if line.health.trouble:
-                    raise NoStore(f"{name}: {line.health.trouble}")
-                answers[name] = await line.ask(Refresh(links, PATIENCE_S), Refreshed)
-                if not line.health.is_filling:
-                    filled.add(name)
-        except NoStore as error:
-            silent.append(str(error))
+                self._silent.append(str(line))
+            elif line.health.trouble:
+                line.close()
+                self._silent.append(f"{name}: {line.health.trouble}")
+            else:
+                self._lines[name] = line
+        try:
+            if self._leavers:
+                await self._ask(self._stayers, RecorderLine.check_file)
+            problems = await self._problems()
+        finally:
+            for line in self._lines.values():
+                line.close()
+        return problems and [*problems, *sorted(self._silent)]
 
-    called = await call_all(layout, network, PATIENCE_S)
-    await asyncio.gather(*starmap(refresh, called.items()))
-    return answers, filled, sorted(silent)
+    async def _problems(self) -> list[str]:
+        network = self._network
+        every = *network.links, *network.removals
+        request = Refresh([n for n in every if {*ends_of(n)} & {*self._nodes}], PATIENCE_S)
+        for _ in range(_ATTEMPTS):
+            had = await self._ask(self._leavers, Holdings.of)
+            for _ in self._leavers or [""]:  # Each round takes the bills one store further.
+                answers = await self._ask(self._lines, lambda at: at.ask(request, Refreshed))
+            unfetched = [n for n in self._leavers if not self._is_fetched(n, answers)]
+            heirs = await self._ask(self._stayers if had else (), Holdings.of)
+            unmatched = [n for n in had if not any(at.match(had[n]) for at in heirs.values())]
+            if unfetched or not unmatched:
+                break
+        return [
+            f"no record store that stays has the last records of {node}"
+            for node in self._nodes
+            if not any(
+                node in recorders.nodes_of(network, name) and node not in answers[name].unanswered
+                for name in answers.keys() & self._stayers
+            )
+        ] + [
+            f"no record store that stays is known to have the bills of {name}"
+            for name in sorted({*unfetched, *unmatched})
+        ]
+
+    def _is_fetched(self, leaver: str, answers: dict[str, Refreshed]) -> bool:
+        """The nodes keep what the follower of a recorder that is down has lacked since."""
+        store = recorders.store_of(self._network, leaver)
+        others = {name: each for name, each in answers.items() if name != leaver}
+        return any(
+            name in self._stayers or self._is_fetched(name, others)
+            for name, each in others.items()
+            if each.in_step_with == store and (each.is_in_step or leaver not in answers)
+        )
+
+    async def _ask(
+        self, names: Iterable[str], ask: Callable[[RecorderLine], Awaitable[T]]
+    ) -> dict[str, T]:
+        """A recorder that fails counts as down from then on."""
+        found = {}
+
+        async def ask_one(name: str) -> None:
+            try:
+                found[name] = await ask(self._lines[name])
+            except NoStore as error:
+                self._lines.pop(name).close()
+                self._silent.append(str(error))
+
+        await asyncio.gather(*map(ask_one, self._lines.keys() & names))
+        return found

@@ -50,6 +50,12 @@ class Health(Struct, tag=True):
     """Why each of these nodes is not connected."""
     incarnations: dict[str, int] = {}
     """Those of the recorders, by its files. A twin that has been replaced learns it here."""
+    nodes: list[str] | None = None
+    """Those whose records it fetches, by its files. Only a `Greeting` is told."""
+
+
+class CheckFile(Struct, tag=True):
+    """Read the store's whole file for damage. `Health` answers it."""
 
 
 class Refresh(Struct, tag=True):
@@ -71,6 +77,8 @@ class Refreshed(Struct, tag=True):
     """What the wall clocks of the recorder and of the nodes that have answered show now."""
     proof: dict[str, int] = {}
     """The end of each link's span that was cut after the request."""
+    in_step_with: str | None = None
+    """The store that it has last been in step with, since it opened its own."""
 
 
 class Require(Struct, tag=True):
@@ -79,7 +87,7 @@ class Require(Struct, tag=True):
     proof: Proof
 
 
-Request = Greeting | GetHealth | Refresh | Require | queries.Question
+Request = Greeting | GetHealth | CheckFile | Refresh | Require | queries.Question
 Response = Health | Refreshed | queries.Answer
 
 decode_request = msgpack.Decoder(Request).decode

@@ -13,7 +13,7 @@ from entlink.records.coverage import Proof
 from entlink.runtime.config import recorders
 from entlink.runtime.io.tls import answer_recorders
 from entlink.runtime.recorder import lines
-from entlink.runtime.recorder.lines import GetHealth, Greeting, Refresh, Require
+from entlink.runtime.recorder.lines import CheckFile, GetHealth, Greeting, Refresh, Require
 from entlink.runtime.recorder.service import Service
 from entlink.wire.queries import Failure
 
@@ -92,8 +92,13 @@ class Port:
         )
 
     async def _answer(self, request: lines.Request, proof: Proof | None) -> bytes:
-        if isinstance(request, Greeting | GetHealth | Require):
-            return msgpack.encode(self._service.health())
+        if isinstance(request, CheckFile):
+            await self._service.check_file()
+        if isinstance(request, Greeting | GetHealth | CheckFile | Require):
+            health, settings = self._service.health(), self._service.settings
+            if isinstance(request, Greeting):
+                health.nodes = recorders.nodes_of(settings.network, settings.name)
+            return msgpack.encode(health)
         if isinstance(request, Refresh):
             return msgpack.encode(await self._service.refresh(request))
         return await self._service.answer(request, proof)

@@ -20,6 +20,8 @@ from entlink.records.database import StoreError
 from entlink.records.recorder import Recorder
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import stores
+from entlink.runtime.recorder.asking import RecorderLine
+from entlink.runtime.recorder.holdings import Holdings
 from entlink.runtime.recorder.keeper import Keeper, now_s
 from entlink.runtime.recorder.lines import Health, Refresh, Refreshed
 from entlink.runtime.recorder.readers import Reader
@@ -34,7 +36,7 @@ from entlink.wire.queries import (
     GetUsage,
     ListOrders,
     Question,
-    StoreState,
+    UsageAnswer,
 )
 from entlink.wire.recording import Span
 
@@ -119,14 +121,14 @@ class Service:
         return bool(self.keeper.failure and self.keeper.failure.is_damage)
 
     async def _make_way(self) -> bool:
-        """A damaged file is given up only while the twin works, as it may be the last copy."""
+        """A damaged file may be the last copy, so it is given up only for a twin that has all."""
         place = self.keeper.place
         if place.inode == self.keeper.inode and place == self.settings.place:
             try:
                 with closing(await call_twin(self.settings)) as twin:
-                    if twin.health.trouble:
+                    if twin.health.trouble or not await self._is_matched_by(twin):
                         return False
-                    await twin.ask(GetState(), StoreState)
+                    await twin.check_file()
                 stores.set_aside(place)
             except (NetworkError, OSError):
                 return False
@@ -134,12 +136,31 @@ class Service:
         self.keeper.failure = None
         return True
 
+    async def _is_matched_by(self, twin: RecorderLine) -> bool:
+        """Where the damage hides this store's counts, the twin must have been filled before."""
+
+        async def ask_own(question: GetUsage) -> UsageAnswer:
+            data = await self._checker.ask(self.keeper.place, question)
+            return msgpack.decode(data, type=UsageAnswer)
+
+        theirs = await Holdings.of(twin)
+        try:
+            return theirs.match(await Holdings.read(ask_own))
+        except DecodeError:  # The answer is a `Failure`.
+            return not twin.health.is_filling or theirs.are_whole(self.settings.network.removals)
+
+    async def check_file(self) -> None:
+        """`health` then names any damage."""
+        await self._has_tried.wait()
+        if self.keeper.place.file and not self._is_damaged:
+            self._heed(await self._checker.ask(self.keeper.place, None))
+
     async def _look_for_damage(self) -> None:
         """Otherwise old pages could rot unseen, until the twin's had too."""
         await asyncio.sleep(CHECK_S[0])
         while self.keeper.place.file:
             began_s = time.monotonic()
-            self._heed(await self._checker.ask(self.keeper.place, None))
+            await self.check_file()
             await asyncio.sleep(max(CHECK_S[1], (time.monotonic() - began_s) / CHECKS_SHARE))
 
     def _heed(self, data: bytes) -> None:
@@ -187,7 +208,8 @@ class Service:
                 hurried = shipping.hurry(request, waits_for_backlogs=True)
                 steps = hurried, following.catch_up(request.patience_s)
                 refreshed, is_in_step = await asyncio.gather(*steps)
-                return replace(refreshed, is_in_step=is_in_step)
+                refreshed.is_in_step, refreshed.in_step_with = is_in_step, following.in_step_with
+                return refreshed
         why = self.health().trouble or "its store is not open"
         return Refreshed(dict.fromkeys(self.settings.network.nodes, why), False)
 

@@ -8,6 +8,7 @@ from functools import partial
 from entlink.model.incarnations import Replaced
 from entlink.records.database import StoreError
 from entlink.records.recorder import Recorder
+from entlink.runtime.config.recorders import store_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder.asking import RecorderLine
 from entlink.runtime.recorder.keeper import Keeper, now_s
@@ -35,6 +36,7 @@ class Following:
 
     def __init__(self, tasks: asyncio.TaskGroup, keeper: Keeper, settings: Settings) -> None:
         self.trouble: str | None = None
+        self.in_step_with: str | None = None
         self._keeper = keeper
         self._settings = settings
         self._began_s = time.monotonic()
@@ -73,12 +75,13 @@ class Following:
         await self._keeper.call(Recorder.await_twin)
         while True:
             self._is_wanted.clear()
-            began_s = time.monotonic()
+            began_s, network, twin = time.monotonic(), self._settings.network, self._settings.twin
             try:
-                if self._settings.twin:
+                if twin:
                     await self._fetch()
                 await self._keeper.call(lambda core: core.note_in_step(now_s()))
                 self._in_step_s, self.trouble = began_s, None
+                self.in_step_with = twin and store_of(network, twin)
             except NetworkError as error:
                 self.trouble = str(error)
                 await self._keeper.call(Recorder.await_twin)

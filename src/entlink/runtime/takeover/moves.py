@@ -18,6 +18,7 @@ from entlink.model.names import link_name
 from entlink.runtime import leaving
 from entlink.runtime.config.board import LOST_VERSIONS, Board, Notices, Version
 from entlink.runtime.config.etcd import EtcdRefused
+from entlink.runtime.config.incarnations import check_unmoved
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.moves import WITHDRAWN, Move
 from entlink.runtime.config.network import Network
@@ -163,6 +164,7 @@ class Moves:
         while True:
             network, since_ns = _latest(board), now_ns()
             self._check_stands(wish, network)
+            check_unmoved(network, wish.stayers)
             reports = {at.node: at for at in self._reports(network, wish.drained)}
             left = left_by_force({n: reports.get(n) for n in wish.drained}, wish.is_forced)
             problems = _unfit_standbys(wish, network, board.notices())
@@ -190,6 +192,7 @@ class Moves:
             if board.notices().moves.get(wish.id) != wish:
                 raise NetworkError(WITHDRAWN)
             self._check_stands(wish, network := _latest(board))
+            check_unmoved(network, wish.stayers)
             if rules.surroundings(network, wish.parts) != rules.surroundings(checked, wish.parts):
                 raise NetworkError("their links, neighbours or standbys have just changed")
 
