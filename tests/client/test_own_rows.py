@@ -36,7 +36,7 @@ def order_and_cancel(cluster, requester, receiver, count=1):
 
 
 def every_row(client, **scope):
-    rows, after = [], ""
+    rows, after = client.past_orders(after=None, **scope)
     while after is not None:
         page, after = client.past_orders(after=after, **scope)
         rows += page

@@ -87,6 +87,11 @@ def test_orders_are_listed_in_each_form_and_filtered(history, run):
         ("levels --last day --since 2027-01", "either --last or --since"),
         ("levels --app a'b", "cannot be the name"),
         ("refusals --since 2027-01-01T10:30", "whole hours"),
+        ("windows --receiver bob", "a window has no receiver"),
+        ("usage --since 2027-01-01+01:00", "is no time such as"),
+        ("orders --until 2027-01-01-05:00", "is no time such as"),
+        ("levels --since 2027-01-01T09-12", "is no time such as"),
+        ("usage --since 2027-01-01x09", "is no time such as"),
     ],
 )
 def test_a_mistake_is_named(run, command, complaint):
@@ -94,9 +99,18 @@ def test_a_mistake_is_named(run, command, complaint):
     assert (status, out) == (2, "") and complaint in err
 
 
-def test_a_bill_says_which_applications_the_network_lacks(run):
-    notes = run("usage", "--csv", "--app", "alcie", "--app", "a/alice", "--receiver", "bob")[2]
-    assert notes.count("no application") == 1 and "now has no application 'alcie'" in notes
+@pytest.mark.parametrize("command", ["usage", "orders", "orders --follow", "levels", "windows"])
+def test_a_mistyped_application_is_an_error_and_no_empty_bill(run, command):
+    for option, name in ("--app", "Alice"), ("--app", "z/alice"), ("--receiver", "bbo"):
+        status, out, err = run(*command.split(), "--json", "--app", "a/alice", option, name)
+        assert (status, out) == (2, "")
+        assert f"no application {name!r}" in err or "a window has no receiver" in err
+
+
+def test_a_removed_application_still_has_its_bill(history, run):
+    settled(run, history)
+    assert run("app", "remove", "alice")[0] == 0
+    assert len(json.loads(run("usage", "--json", "--app", "a/alice")[1])["rows"]) >= 1
 
 
 @contextmanager

@@ -39,7 +39,6 @@ from tests.records.test_going_back import dump, restore
 from tests.runtime.test_usage import assert_billed, usage
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.postgres import LocalPostgres, need_postgres
 from tests.support.recording import Host
 from tests.support.traffic import assert_serves
@@ -479,7 +478,7 @@ def test_twins_are_apart_and_obey_the_base_port(tmp_path, hosts, count):
     assert [9000 <= twin["port"] < 9006 for twin in twins] == [True, True]
 
 
-@fails_if("has_grown", "no edit moves a recorder")
+@pytest.mark.parametrize("has_grown", [False, True])
 def test_a_network_on_two_hosts_has_a_store_on_each(tmp_path, has_grown):
     layout = create_network(tmp_path, PAIR, hosts=["h1"] if has_grown else ["h1", "h2"])
     changes.add_links(layout, {("a", "c"): FAST}, "h2")
