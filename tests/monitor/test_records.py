@@ -101,7 +101,7 @@ def test_a_mistake_is_named(run, command, complaint):
 
 @pytest.mark.parametrize("command", ["usage", "orders", "orders --follow", "levels", "windows"])
 def test_a_mistyped_application_is_an_error_and_no_empty_bill(run, command):
-    for option, name in ("--app", "Alice"), ("--app", "z/alice"), ("--receiver", "bbo"):
+    for option, name in ("--app", "Alice"), ("--app", "b/nobody"), ("--receiver", "bbo"):
         status, out, err = run(*command.split(), "--json", "--app", "a/alice", option, name)
         assert (status, out) == (2, "")
         assert f"no application {name!r}" in err or "a window has no receiver" in err
