@@ -601,3 +601,7 @@ A reader who had written none of these changes planted faults for each.
 - `test_each_of_a_stream_of_questions_gets_its_proof` counted the proof's keys, which now include the ends. It demands the same three links.
 - The seed search lets a store that was struck, and has not heard from its twin, call the time before a link's first record `unverified`. After it has, the old demand holds.
 - The budgets rose by 200 bytecodes, for a measured 130. Three expected failures became tests.
+
+## A mistyped application
+
+`test_a_bill_says_which_applications_the_network_lacks`, in tests/monitor/test_records.py, demanded only a note for a mistyped application. Its successor, `test_a_mistyped_application_is_an_error_and_no_empty_bill`, demands the exit status 2 and no output, from five commands.

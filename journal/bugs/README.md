@@ -1176,3 +1176,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A planned stop left the bill `presumed`](planned-stop-leaves-bill-presumed.md)
 - [A mark that left an order out still answered the question](held-back-mark-answers-a-question.md)
 - [A closed hour grew after a small step of a clock](closed-hour-grows.md)
+- [A store was given up with no proof that another had its bills](stores-given-up-without-proof.md)
+- [A mistyped name or a date with an offset gave a wrong bill](names-and-dates-that-were-misread.md)
+- [`restore` made a store in a folder from which nothing ran](restore-into-the-first-folder.md)

@@ -17,7 +17,15 @@ from entlink.runtime.recorder.leaving import records_at_stake
 from entlink.runtime.recorder.lines import CheckFile, Health, Refresh, Refreshed
 from entlink.runtime.setup import create_network
 from entlink.wire.queries import GetUsage, UsageAnswer
-from tests.runtime.test_recorder import (FIRST, PAIR, SECOND, ask_only, assert_stored, damage, forget_at_nodes,)
+from tests.runtime.test_recorder import (
+    FIRST,
+    PAIR,
+    SECOND,
+    ask_only,
+    assert_stored,
+    damage,
+    forget_at_nodes,
+)
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import command
 from tests.support.traffic import assert_serves
@@ -163,7 +171,8 @@ def test_the_edit_that_brings_a_second_host_puts_a_store_there(tmp_path, edit, h
 
 
 def test_two_stores_that_move_together_pass_their_bills_on_to_a_third(billed):
-    assert command(layout := billed.layout, "recorder", "add") == 0
+    layout = billed.layout
+    assert command(layout, "recorder", "add") == 0
     billed.supervisor.reload()
     eventually(lambda: not records_at_stake(layout, load_network(layout), [FIRST, SECOND]))
     billed.supervisor.kill(THIRD)

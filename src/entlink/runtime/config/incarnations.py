@@ -16,7 +16,7 @@ from entlink.model.incarnations import Replaced
 from entlink.runtime.config import application_ids, files
 from entlink.runtime.config.addresses import machine, may_be_local
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.network import OPERATOR, RECORDER_PREFIX, Network
 from entlink.runtime.config.network_file import save_network
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
@@ -72,6 +72,9 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
         if number := max(numbers.get(part, 0), stay.incarnation + (part in moved)):
             numbers[part] = number
         stays[part] = Stay(parts[part].host, number)
+    for part in known.stays.keys() - parts.keys():
+        if part.startswith(RECORDER_PREFIX):  # Its name may return by itself, on another host.
+            stays[part] = known.stays[part]
     if numbers != network.incarnations:
         network.incarnations = numbers
         save_network(layout, network)
