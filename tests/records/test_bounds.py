@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from entlink.records import sums
+from entlink.records import sums, tables
 from entlink.records.database import StoreError
 from entlink.wire import queries
 from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, numbered, order, span
@@ -227,3 +227,21 @@ def test_an_application_is_told_whose_rows_were_pruned(open_host):
     assert len(page.rows) == 1 and [each.pruned for each in page.doubts] == [[first_hour]]
     assert host.coverage(party=own.party).pruned == [first_hour]
     assert host.coverage(since=HOUR + 1, party=own.party).pruned == []
+
+
+def test_sums_that_format_1_has_frozen_keep_their_figures_and_take_news(host):
+    host.now_s += 3600
+    host.send(order(1), order(2, "unconfirmed"))
+    host.vouch()
+    host.store.max_bytes = 1
+    host.keep_house()
+    with (db := host.store.db).transaction(writes=True):
+        (note,) = db.every(tables.NOTES, f"kind = {tables.FROZEN}")
+        old = {key: [v[0][:5], *v[1:4]] for key, v in tables.entries_of(note[4]).items()}
+        db.put(tables.NOTES, [(*note[:4], tables.encode(old), note[5])])
+    host.close()
+    host.open()
+    for copy, figures in (order(1), (1, 1)), (order(2), (2, 0)):
+        host.send(copy)
+        (row,) = host.usage()
+        assert (row.fulfilled, row.unconfirmed, row.state) == (*figures, "complete")

@@ -272,3 +272,11 @@ def test_a_store_whose_clock_is_behind_calls_no_later_hour_complete_unheard(host
     for of in queries.Selection(), queries.Selection(HOUR + 2, HOUR + 3):
         found = host.ask(queries.GetUsage(of), {})
         assert [each.state for each in (*found.links, *found.rows)] == ["unverified"] * 2
+
+
+def test_a_link_of_the_network_that_the_store_has_never_heard_leaves_the_levels_in_doubt(host):
+    host.send(order(1))
+    host.vouch()
+    proof = {"a:b": 0, "a:b/a": 0, "a:b/b": 0}
+    for more, state in ({}, "complete"), ({"a:c": NEVER}, "unavailable"):
+        assert host.ask(queries.GetLevels(), proof | more).levels[0].state == state

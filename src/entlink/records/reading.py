@@ -35,7 +35,7 @@ class Reading:
     def __init__(self, store: Store, of: Selection, now_s: int, proof: Proof | None) -> None:
         self._store, self._of, self._now_s, self._proof = store, of, now_s, proof or {}
         self._known = store.known(of.party)
-        expected = (link for link, ms in self._proof.items() if ms == NEVER and of.party)
+        expected = (link for link, ms in self._proof.items() if ms == NEVER)
         self._links = links_in(of, {*self._known, *of.links, *expected})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
         self._source = ReadAhead(store.db, self._links, self._stale)
