@@ -34,6 +34,10 @@ class FileHeader:
         return int.from_bytes(os.pread(self._descriptor, 4, _STAMP_AT))
 
     @property
+    def is_missing(self) -> bool:
+        return not os.pread(self._descriptor, 1, 0)
+
+    @property
     def is_unwritable(self) -> bool:
         """Whether it names a format that SQLite would only read."""
         return os.pread(self._descriptor, 1, _WRITE_VERSION_AT) > b"\2"

@@ -4,6 +4,7 @@ SQLite notices only damage to its own structures, so each row has a checksum as 
 Even that damage can hide rows from a query. So each index has a *mirror*, which is read as well.
 """
 
+import os
 import secrets
 import shutil
 import sqlite3
@@ -68,6 +69,8 @@ class Sqlite(Database):
             for setting in _SETTINGS:
                 self.run(f"PRAGMA {setting}")
             self.default_max_bytes = self._disk()[0] // 10
+            self.run("PRAGMA user_version")  # The first read opens the log.
+            self._log_files = self._find_log()
             undo.pop_all()
 
     def run(self, sql: str, *values: object) -> list[Any]:
@@ -183,6 +186,7 @@ class Sqlite(Database):
         self._changes_before = self._db.total_changes
         if self._header:
             self._check_stamps(self._header)
+            self._check_log(self._header)
         if writes:
             self.run(f"PRAGMA max_page_count = {min(self.space(0)[1] // _PAGE, 1 << 30)}")
 
@@ -198,6 +202,17 @@ class Sqlite(Database):
             self.run("ROLLBACK")
             self.run(f"PRAGMA user_version = {_MIXED}")
         raise StoreError(self.place, "its file is not the one that its log is for", is_damage=True)
+
+    def _find_log(self) -> list[tuple[int, int]]:
+        path = os.path.realpath(self.place)
+        return [identity(path + ending) for ending in ("-wal", "-shm") if self._header]
+
+    def _check_log(self, header: FileHeader) -> None:
+        """Nobody else would see what goes to a log that has lost its name, or its file."""
+        if header.is_missing or self._find_log() != self._log_files:
+            self.run("ROLLBACK")
+            self.run("PRAGMA wal_checkpoint(FULL)")
+            raise StoreError(self.place, "one of its files has been deleted or emptied")
 
     def _commit(self) -> None:
         if not (header := self._header) or self._db.total_changes == self._changes_before:

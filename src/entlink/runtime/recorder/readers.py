@@ -82,7 +82,7 @@ def _serve(parent: socket.socket, niceness: int) -> None:
 def _answer(errand: _Errand) -> Answer | None:
     """The store is opened for each question, as it may have been replaced since the last."""
     try:
-        if errand.place.file and not errand.place.inode:
+        if errand.place.is_missing:
             raise StoreError(errand.place.where, "it does not exist")
         with closing(stores.connect(errand.place)) as store:
             stores.check_owner(store, errand.place.network)

@@ -44,6 +44,14 @@ class Place(NamedTuple):
             return 0
 
     @property
+    def is_missing(self) -> bool:
+        """An empty file counts too. Whoever opens that deletes its log, and makes a new store."""
+        try:
+            return bool(self.file and not self.file.stat().st_size)
+        except OSError:
+            return True
+
+    @property
     def damaged_file(self) -> Path | None:
         return self.file and self.file.with_name("damaged.db")
 
