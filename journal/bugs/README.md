@@ -1179,3 +1179,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A store was given up with no proof that another had its bills](stores-given-up-without-proof.md)
 - [A mistyped name or a date with an offset gave a wrong bill](names-and-dates-that-were-misread.md)
 - [`restore` made a store in a folder from which nothing ran](restore-into-the-first-folder.md)
+- [The usage of 0.5.0 was lost with two disks in turn](old-usage-had-no-catch-up.md)

@@ -90,3 +90,30 @@ def test_an_order_that_was_set_aside_counts_for_what_its_row_lacked():
     key = 1, "a/app", "app", -7
     (note,) = notes_of(SetAside(key, Figures(1, pairs=9), key, 1, Figures(pairs=4)))
     assert note.rows == [(key, (0, Figures(1, pairs=5)))]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_old_usage_outlives_both_disks_in_turn_while_no_store_runs(tmp_path, monkeypatch, restarts):
+    monkeypatch.setattr(time, "time", lambda: NOW_S)
+    shutil.copytree(FIXTURES / "usage-5", tmp_path, dirs_exist_ok=True)
+    written_s = json.loads((tmp_path / "expected.json").read_text())["written_s"]
+    cluster = fixture.cluster_on(tmp_path, written_s, stores=1)
+    for node in cluster.nodes.values():
+        node.kill()
+        node.disk.close()
+        node.disk = MemoryDisk()
+        node.revive()
+        cluster.run(8)
+        for _ in range(2 * restarts):  # The notes are first in the log, and then in the archive.
+            node.restart()
+            cluster.run(70)
+    cluster.recorders[0].skew_s = NOW_S - cluster.recorders[0].wall_s
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    found = bill(cluster)
+    assert sum(row.fulfilled for row in found.rows) == 200
+    assert {row.state for row in found.rows[1:-3]} == {"complete"}
+    cluster.run(150)
+    assert not any(
+        core._log.ledger.is_pinned for node in cluster.nodes.values() for core in node.cores
+    )

@@ -13,6 +13,7 @@ from entlink.link.load import Load
 from entlink.link.order import LinkOrder
 from entlink.link.tickets.notes import TicketNotes
 from entlink.link.usage.coverage import Audience
+from entlink.link.usage.old_notes import KeptNotes
 from entlink.link.usage.totals import RunningTotals
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
@@ -60,6 +61,7 @@ class Host:
     line: Line = field(init=False)
     copying: Copying = field(init=False)
     totals: RunningTotals = field(init=False)
+    old_notes: KeptNotes = field(init=False)
     audience: Audience = field(default_factory=Audience)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """The link of every order that was placed here, and that its lead has yet to answer."""
@@ -68,6 +70,7 @@ class Host:
         self.line = Line(self.node, self.load, self.link_of_order)
         self.copying = Copying(self.log, self.link_of_order)
         self.totals = RunningTotals(self.new_run)
+        self.old_notes = KeptNotes(self.log)
 
     def new_run(self) -> int:
         """A random number for the record stores, which is not 0."""

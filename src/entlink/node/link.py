@@ -11,6 +11,7 @@ from entlink.link.lead.lead import Lead
 from entlink.link.order import LinkOrder
 from entlink.link.removal import Removal
 from entlink.link.steps import Steps
+from entlink.link.usage.old_notes import NoteExchange
 from entlink.model.config import LinkEnd
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.names import is_quote
@@ -36,6 +37,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.node.service.waits import DiskWaits
 from entlink.node.service.windows import WindowService
 from entlink.wire.client_clock import ClientClock
+from entlink.wire.peer_messages import OldNotes
 from entlink.wire.records import REQUESTER
 
 
@@ -63,6 +65,7 @@ class ServedLink(metaclass=Slotted):
         self.tell_windows, self.peer_has_answered = self.windows.tell, self.windows.advance_all
         self.doubts = DoubtedTickets(end, clients)
         self.last_words = OwedReports(end, self.readers, clients)
+        self.old_notes = NoteExchange(host.old_notes, end.replica, end.peer, end.alarms)
         self.replaced_heard_at: int | None = None
         """When a replaced peer, station or device last greeted this end."""
         self._lags = clients.lags
@@ -75,6 +78,7 @@ class ServedLink(metaclass=Slotted):
         self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
         handlers |= self.windows.handlers() | self.flat.handlers()
+        handlers[OldNotes] = self.old_notes.peer_says
         end.join(self.lead or Follower(end), self, handlers)
 
     # What its end tells it
@@ -174,6 +178,7 @@ class ServedLink(metaclass=Slotted):
         self.removal.keep_house(retention_ns, now)
         end.calendar.keep_house(now)
         has_news = end.tickets.keep_house(retention_ns, now) | self.windows.keep_house(now)
+        has_news |= self.old_notes.keep_house(now)
         if end.replica.caught_up:
             if end.book.shelf.doubts:
                 has_news = True

@@ -121,7 +121,11 @@ class Archive:
 
     def pin(self) -> None:
         """The archive now has the only copy of an earlier release's usage."""
-        self._pinned = self.kept, self.end
+        self._pinned = self._pinned[0] if self.is_pinned else self.kept, self.end
+
+    @property
+    def pinned_until(self) -> int:
+        return self._pinned[1]
 
     def first_kept(self, place: int) -> int:
         """The first place from this one on that a record store can still get."""

@@ -1,11 +1,12 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
-from collections.abc import Callable, Generator, Iterable, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from hashlib import blake2b
 from typing import NamedTuple, Protocol
 
 NOTE = "#"
 """No order's name begins so."""
+_PINNED = f"{NOTE}!"
 
 
 class DiskError(Exception):
@@ -31,9 +32,15 @@ class ArchivedOrder(NamedTuple):
     body: bytes
 
     @classmethod
-    def note(cls, link: str, body: bytes) -> "ArchivedOrder":
+    def note(cls, link: str, body: bytes, *, is_pinned: bool = False) -> "ArchivedOrder":
         """An entry that is only for the record stores. No index has it."""
-        return cls(NOTE + blake2b(body, digest_size=12).hexdigest(), link, 0, 0, body)
+        name = (_PINNED if is_pinned else NOTE) + blake2b(body, digest_size=12).hexdigest()
+        return cls(name, link, 0, 0, body)
+
+    @property
+    def is_pinned(self) -> bool:
+        """No bound drops such a note before every record store has it."""
+        return self.name.startswith(_PINNED)
 
     @property
     def is_note(self) -> bool:
@@ -168,6 +175,13 @@ class Ledger(Protocol):
 
     def spool(self, cursors: Iterable[bytes]) -> Spool:
         """It goes on from the furthest of these cursors that is about this ledger."""
+
+    @property
+    def is_pinned(self) -> bool:
+        """Whether it keeps the usage of an earlier release, which a record store lacks."""
+
+    def pinned_notes(self) -> Iterator[list[bytes]]:
+        """The bodies of the notes that it keeps for that reason. Each step reads only a little."""
 
     @property
     def kept_from(self) -> int:

@@ -5,7 +5,7 @@ far the archive reaches, and writing it is the one atomic step, so the two alway
 """
 
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -39,6 +39,7 @@ CHECKPOINT_ENTRIES = 128
 """Or once this many entries wait to be archived, which keeps each checkpoint short."""
 MAX_EXTRA_FORGOTTEN = 256
 """A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
+_PINNED_STEP_BYTES = 64 << 10
 _CHECK_FILES_NS = 60 * SECOND
 
 Snapshot = Callable[[], Iterable[bytes]]
@@ -274,7 +275,15 @@ class DiskLedger(metaclass=Slotted):
 
     @property
     def is_pinned(self) -> bool:
-        return self._archive.is_pinned
+        return self._archive.is_pinned or any(entry.is_pinned for entry in self._recent)
+
+    def pinned_notes(self) -> Iterator[list[bytes]]:
+        """The conversion of an old disk has pinned their places, and not the notes themselves."""
+        waiting, spool = [each.body for each in self._waiting() if each.is_pinned], self.spool(())
+        while spool.place < self._archive.pinned_until:
+            yield [each.body for each in spool.read(_PINNED_STEP_BYTES) if not each.link]
+        if waiting:
+            yield waiting
 
     def pin(self) -> None:
         """As `Archive.pin`, for all that has been filed. It counts from the next checkpoint."""
@@ -312,6 +321,8 @@ class DiskLedger(metaclass=Slotted):
         try:
             if entries:
                 yield from archive.add([(self._running_ns, entry) for entry in entries])
+                if any(entry.is_pinned for entry in entries):
+                    archive.pin()
                 self._carried = {}
                 while entries:
                     self._stop_waiting(entries.pop())

@@ -7,6 +7,7 @@ from msgspec import Raw, msgpack
 from entlink.model.time import NEVER
 from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import DiskLedger
+from entlink.wire.notes import old_usage_link
 from entlink.wire.records import Marks
 
 _BATCH, _BATCH_BYTES = 4096, 1 << 20
@@ -32,13 +33,18 @@ def copy_links(
 
 
 def _copy_notes(source: DiskLedger, target_of: Callable[[str], DiskLedger | None]) -> None:
-    """Expired orders that are kept for the record stores become notes too."""
+    """Expired orders that are kept for the record stores become notes too.
+
+    Old usage goes with its link, whose peer may ask for it.
+    """
     spool = source.spool(())
     while not spool.is_at_end:
         for entry in spool.read(_BATCH_BYTES):
             may_have_expired = entry.opened <= source.forgotten_through(entry.link)
-            if may_have_expired and (target := target_of(entry.link)):
-                target.file(ArchivedOrder.note(entry.link, entry.body))
+            old_link = None if entry.link else old_usage_link(entry.body)
+            target = (old_link and target_of(old_link)) or target_of(entry.link)
+            if may_have_expired and target:
+                target.file(ArchivedOrder.note(entry.link, entry.body, is_pinned=bool(old_link)))
                 if target.wants_checkpoint:
                     target.checkpoint([], now=0)
     for target in filter(None, map(target_of, source.links)):

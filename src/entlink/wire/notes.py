@@ -2,13 +2,14 @@
 
 from msgspec import Raw, msgpack
 
-from entlink.wire.recording import Totals
+from entlink.wire.recording import OldUsage, Totals
 
 NOTE_BYTES = 32 << 10
 """The lists of one part take about this much."""
 
 _fields_of = msgpack.Decoder(list[Raw]).decode
 _encode = msgpack.Encoder().encode
+_OLD_USAGE = _encode(OldUsage.__struct_config__.tag)
 
 
 def parts_of(note: bytes) -> list[bytes]:
@@ -31,3 +32,8 @@ def parts_of(note: bytes) -> list[bytes]:
             size += len(item)
     *others, last = ([tag, key, *lists] for lists in parts)
     return [*map(_encode, others), _encode(last + rest[count:])]
+
+
+def old_usage_link(note: bytes) -> str | None:
+    """The link of an encoded `OldUsage`. Any other note has none."""
+    return msgpack.decode(_fields_of(note)[1], type=str) if note.startswith(_OLD_USAGE, 1) else None

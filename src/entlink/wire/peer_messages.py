@@ -96,6 +96,15 @@ class RecallName(Struct, frozen=True, array_like=True, tag=61):
     name: str
 
 
+class OldNotes(Struct, frozen=True, array_like=True, tag=119):
+    """About the notes with the link's usage under an earlier release. It sets one field."""
+
+    kept: list[str] = []
+    """The names of those that this end keeps, in their order."""
+    wanted: str = ""
+    note: bytes = b""
+
+
 class Recalled(Struct, frozen=True, array_like=True, tag=62):
     """The answer to either. It also comes unasked, before news of an order that was archived."""
 
@@ -459,6 +468,7 @@ PeerMessage = (
     | RecallPart
     | RecallName
     | Recalled
+    | OldNotes
     | Synced
     | WantSync
     | Shared

@@ -19,7 +19,7 @@ from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import ArchivedOrder, DiskError, Ledger
 from entlink.storage.jobs import Chore, Job, Jobs, attempt, next_job
-from entlink.wire.notes import parts_of
+from entlink.wire.notes import old_usage_link, parts_of
 from entlink.wire.peer_messages import DiskState
 from entlink.wire.recording import Note
 from entlink.wire.records import Marks, OrderArchived
@@ -92,14 +92,20 @@ class SharedLog(metaclass=Slotted):
             self._changed_since_checkpoint, self._checkpointed_at = True, -NEVER
             link, entry = _decode(record)
             if type(entry) is Spooled and not link:
-                self.ledger.file(ArchivedOrder.note(link, entry.body))
+                self._file_note(entry.body)
             else:
                 yield link, entry
 
     def spool(self, note: Note) -> None:
-        for body in parts_of(_encode(note)):
-            self.ledger.file(ArchivedOrder.note("", body))
+        self.spool_encoded(_encode(note))
+
+    def spool_encoded(self, note: bytes) -> None:
+        for body in parts_of(note):
+            self._file_note(body)
             self.append("", Spooled(body), urgent=False)
+
+    def _file_note(self, body: bytes) -> None:
+        self.ledger.file(ArchivedOrder.note("", body, is_pinned=bool(old_usage_link(body))))
 
     def want_sync(self, *, is_urgent: bool) -> None:
         self._wants_sync = True
