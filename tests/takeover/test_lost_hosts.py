@@ -290,6 +290,24 @@ def test_neighbours_that_were_lost_together_return_to_their_disks(make_site, cap
     assert state_of(site, "b", earlier) == "fulfilled"
 
 
+def test_a_link_waits_for_its_disk_through_a_second_take_over(make_site):
+    site = make_site(TRIANGLE)
+    earlier = finished_order(site, "a", "b")
+    site.kill(A, B)
+    site.start(B)
+    site.await_take_over(A)
+    eventually(lambda: site.board.notices().reports[SPARE].unserved == {"a": ["a:b"]})
+    await_link(site.first, "a", "c")
+    site.lapse(site.latest.revision.number, what="cooling")
+    site.lose(SPARE)
+    await_link(site.first, "a", "c")
+    assert site.latest.lost_hosts_of("a:b") == (A,)
+    site.start(A)
+    eventually(lambda: site.latest.nodes["a"].host == A)
+    await_link(site.first, "a", "b")
+    assert state_of(site, "a", earlier) == "fulfilled"
+
+
 def test_a_move_is_given_up_if_a_neighbour_changes_hosts_just_before_it(site, capsys, monkeypatch):
     def publish_too_late(layout, unmoved=None, *moves):
         if unmoved:

@@ -203,9 +203,9 @@ OBSTACLES = {
     "the standby is behind": lambda notices: setattr(
         notices.reports[SPARE], "revision", Revision()
     ),
-    "the standby's disk is full": lambda notices: setattr(
-        notices.reports[SPARE], "disk_trouble", "is full"
-    ),
+    "the standbys' disks are full": lambda notices: [
+        setattr(each, "disk_trouble", "is full") for each in notices.reports.values()
+    ],
     "most have no lease": lambda notices: notices.leased.difference_update(HOSTS[:5]),
     "all have restarted": lambda notices: [each.whole.clear() for each in notices.reports.values()],
 }
@@ -252,6 +252,95 @@ def test_an_operator_is_told_to_wait_only_for_a_host_to_which_the_node_can_retur
     assert network.lost_hosts_of("a:b") == (former,)
     network.nodes["b"].standby = network.nodes["a"].host
     assert network.lost_hosts_of("a:b") == ()
+
+
+RING = dict.fromkeys(map(tuple, ("ab", "bc", "cd", "de", "ae")), FAST)
+
+
+def ring(**options):
+    network = planned(RING, hosts=HOSTS[:5], **options)
+    return network, [network.nodes[node].host for node in "ab"]
+
+
+def sent_home(network, node, links):
+    homes = rules.homes(network, notices_without(network), network.nodes[node].host)[node]
+    return rules.after_return(network, {node: rules.homeward(network, node, links, homes)}, {})
+
+
+def test_a_node_returns_to_a_standby_of_any_rank():
+    network, lost = ring()
+    node = (network := after_losing(network, *lost)).nodes["a"]
+    node.put_first(node.further_standbys[0])
+    assert network.lost_hosts_of("a:b") == tuple(sorted(lost))
+    assert sent_home(network, "a", ["a:b"]).nodes["a"].host == lost[0]
+
+
+@pytest.mark.parametrize("proof", ["taken at once", "reported", "none", "vouched for"])
+def test_a_second_take_over_keeps_the_way_back_of_a_link_that_has_not_served(proof):
+    network, lost = ring()
+    if proof in ("reported", "none"):
+        network = after_losing(after_losing(network, lost[0]), *lost)
+    else:
+        network = after_losing(network, *lost)
+    if proof == "vouched for":
+        network.links["a:b"].founders = 1, 1
+    notices = notices_without(network, *lost, SPARE)
+    notices.leased.update(network.hosts.keys() - {*lost, SPARE})
+    if proof == "reported":
+        notices.reports[SPARE].incarnations = {"a": 1, "b": 1}
+        notices.reports[SPARE].unserved = {"a": ["a:b"], "b": ["a:b"]}
+    for node in "ab":
+        network.nodes[node].set_standbys([*network.nodes[node].standbys, HOSTS[3]])
+    network = rules.after_take_over(network, notices, ["a", "b"])
+    has_served = proof in ("none", "vouched for")
+    assert network.lost_hosts_of("a:b") == ((SPARE,) if has_served else tuple(sorted(lost)))
+    for node in "ab":
+        network = sent_home(network, node, ["a:b"])
+    assert network.incarnations_of_ends("a:b") == ((1, 1) if has_served else (0, 0))
+
+
+def test_a_node_visits_the_disks_of_two_waiting_links_in_turn():
+    network, lost = ring()
+    network = after_losing(network, *lost)
+    network.nodes["a"].set_standbys([lost[0], HOSTS[3]])
+    network = rules.after_take_over(network, notices_without(network, lost[0], SPARE), ["a"])
+    network = sent_home(network, "a", ["a:e", "a:b"])
+    assert (network.nodes["a"].host, network.arrivals["a"].revived) == (SPARE, {"a:e": 1})
+    assert rules.homeward(network, "a", ["a:e", "a:b"], lost) == []
+    network = sent_home(network, "a", ["a:b"])
+    assert (network.nodes["a"].host, network.arrivals["a"].revived) == (lost[0], {"a:b": 0})
+
+
+def test_a_take_over_onto_the_disk_of_a_waiting_link_revives_it():
+    network, lost = ring()
+    network = after_losing(after_losing(network, *lost), SPARE)
+    assert [network.nodes[node].host for node in "ab"] == lost
+    assert network.incarnations_of_ends("a:b") == (0, 0)
+
+
+@pytest.mark.parametrize("lack", ["capacity", "secrets", "room", "the latest version"])
+def test_a_first_standby_is_passed_over_only_for_a_lack_that_lasts(lack):
+    network, (lost, _) = ring()
+    notices, second = notices_without(network, lost), network.nodes["a"].further_standbys[0]
+    report = notices.reports[SPARE]
+    network.hosts[SPARE].capacity = 0 if lack == "capacity" else None
+    report.lacks, report.disk_trouble = ["a"] * (lack == "secrets"), "is full" * (lack == "room")
+    if lack == "the latest version":
+        report.revision = Revision()
+        assert "a" not in taken(network, notices)
+    else:
+        after = rules.after_take_over(network, notices, taken(network, notices))
+        assert after.nodes["a"].host == second
+
+
+def test_the_wanted_number_of_standbys_outlasts_a_lack_of_hosts():
+    network = planned(CHAIN, hosts=HOSTS[:3], count=2)
+    TakeoverPlan(network.takeover, ()).apply_to(network)
+    assert "only 1 of 2 standbys" in standbys.shortfall(network)
+    network = Version.parse(Version.of(network).data, "").network
+    TakeoverPlan(network.takeover, [HOSTS[7]]).apply_to(network)
+    assert {len(part.standbys) for part in network.parts.values()} == {2}
+    assert not standbys.shortfall(network)
 
 
 def test_a_host_starts_without_etcd_only_if_it_remembers_its_version_and_the_standbys_agree():

@@ -7,6 +7,7 @@ entlink takeover trust-files    on a host: start with its own files, although et
 """
 
 import argparse
+from collections.abc import Callable, Container
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,12 +16,13 @@ from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, confirm, first_layout_of, layout_of
 from entlink.cli.reload import MAX_NAMED, announce
+from entlink.model.names import ends_of
 from entlink.monitor.overview import survey
 from entlink.monitor.probe import DEFAULT_TIMEOUT_S
-from entlink.runtime.config import changes, files, publishing, versions
+from entlink.runtime.config import changes, files, publishing, standbys, versions
 from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network, Revision, Takeover
+from entlink.runtime.config.network import Network, NodeEntry, Revision, Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.vault import load_outdated
 from entlink.runtime.errors import first_of
@@ -109,20 +111,26 @@ def _set_up(args: argparse.Namespace) -> None:
     if (plan := plan_of(args, present)) is None:
         raise CommandError("name etcd's members with --etcd")
     if present and args.standby is not None:
-        _keep_ways_back(layout)
+        keep_ways_back(layout, lambda _name, _node: ())
+    elif present and args.survive:
+        keep_ways_back(layout, lambda _name, node: node.standbys[: args.survive])
     announce(layout, changes.use_takeover(layout, plan))
     if not present:
         print("Export to every host, and restart each.")
     if not present or args.standby is not None or args.survive:
         print("Hand out the rewritten credentials, which name the standbys.")
+        if shortfall := standbys.shortfall(load_network(layout)):
+            print(shortfall)
 
 
-def _keep_ways_back(layout: Layout) -> None:
-    """A node returns only to its standby, so a link that waits for that needs it to stay."""
+def keep_ways_back(layout: Layout, kept: Callable[[str, NodeEntry], Container[str]]) -> None:
+    """A node returns only to a standby, so those that a link waits for must be among the `kept`."""
     overview, _ = survey(layout, (), DEFAULT_TIMEOUT_S)
     network = load_network(layout)
     for link in overview.links:
-        if link.awaits_operator and (hosts := network.lost_hosts_of(link.name)):
+        ways = ((end, network.way_back(end, link.name)) for end in ends_of(link.name))
+        is_cut = any(host and host not in kept(end, network.nodes[end]) for end, host in ways)
+        if link.awaits_operator and is_cut and (hosts := network.lost_hosts_of(link.name)):
             raise CommandError(
                 f"nothing was changed, as {link.name} waits for {' and '.join(hosts)}, and with "
                 "new standbys its nodes could not return. First bring that back, or run "

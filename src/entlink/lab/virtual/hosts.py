@@ -221,12 +221,15 @@ class VirtualHosts:
     def _send_back(self, notices: Notices) -> None:
         """The nodes are not drained, as if the warden had given that up."""
         for host in rules.current_reports(self.network, notices):
+            network, homes = self.network, rules.homes(self.network, notices, host)
             ends = {
                 node: self._links_of(node)
-                for node in rules.may_return(self.network, notices, host)
+                for node in rules.may_return(network, notices, host)
                 if self._first_cores.get(node) == self._cluster.nodes[node].cores
             }
-            if unserved := rules.returning(self.network, ends):
+            waiting = rules.returning(network, ends).items()
+            led = ((n, rules.homeward(network, n, links, homes[n])) for n, links in waiting)
+            if unserved := {node: links for node, links in led if links}:
                 done_at = self._adopt(rules.after_return(self.network, unserved, {}), [*unserved])
                 for node, links in unserved.items():
                     self._record(records.Fault(self._loop.now, done_at, "move_back", node))
@@ -241,7 +244,7 @@ class VirtualHosts:
         moves.placement = replace(moves.placement, revived=revived)
         parts, pace = network.parts, self._pace
         start_ns = rng.randint(*pace.start_ns)
-        successors = {part: moves.move(self._names[part], back=True) for part in moved}
+        successors = {part: self._move(self._names[part], parts[part].host) for part in moved}
         for part, process in successors.items():
             self._settle(process, parts[part].host)
             process.placement = moves.placement
@@ -252,6 +255,11 @@ class VirtualHosts:
         for host in network.hosts:
             loop.call_in(rng.randrange(pace.tell_ns), self._tell, host)
         return loop.now + start_ns + pace.knock_ns
+
+    def _move(self, name: str, host: str) -> Movable:
+        """To the disk that it has left on that host, if any."""
+        left, former = self._processes[host].get(name), self._moves.former.get(name, [])
+        return self._moves.move(name, back=len(former) - former.index(left) if left else 0)
 
     def _start(self, process: Movable) -> None:
         process.revive()

@@ -55,10 +55,10 @@ class Moves:
     def current(self, name: str) -> Movable:
         return self._nodes.get(name) or self._stations[name]
 
-    def move(self, name: str, *, back: bool = False) -> Movable:
+    def move(self, name: str, *, back: int = 0) -> Movable:
         """Make the next incarnation, which the caller starts. No other process hears of it yet.
 
-        With `back` it goes to the host that the part last left, if any, and to the disk there.
+        With `back` it goes to the host that the part left so many moves ago, and to the disk there.
         """
         if not self.former:
             self._loop.call_in(_WATCH_EVERY_NS, self._watch)
@@ -66,10 +66,10 @@ class Moves:
         part = name if isinstance(old, NodeProcess) else old.config.parties[0].own.part
         stays = self.placement.stays.get(part) or (self._network.address_of(old),)
         address: Address = f"{part}.{len(stays)}", 1
-        left = former[-1] if back and former else None
+        left = former[-back] if back and former else None
         if left:
             left.kill()
-            address = stays[-2]
+            address = stays[-1 - back]
         former.append(old)
         self.placement = replace(
             self.placement, stays=self.placement.stays | {part: (*stays, address)}

@@ -96,6 +96,8 @@ class HostReport(Struct, omit_defaults=True):
     """The missing hosts that do not answer its probes."""
     whole: dict[str, list[str]] = {}
     """By node, the missing hosts' links whose whole history its running process has."""
+    unserved: dict[str, list[str]] = {}
+    """By node, the links that have waited in the first process of its present incarnation."""
     removal_marks: dict[str, dict[str, int]] = {}
     """Those that 0.5.0 has left in only some folders. Every host keeps each, and passes it on."""
     revoked: dict[str, list[bytes]] = {}

@@ -152,6 +152,13 @@ class HostEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
     """The fingerprint of the secrets that it should have."""
 
 
+class FormerDisk(Struct, frozen=True, forbid_unknown_fields=True):
+    """The last disk on which a node can have served a link."""
+
+    host: str
+    incarnation: Count
+
+
 class Arrival(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """How a node came to its present host, if no operator moved it there."""
 
@@ -162,6 +169,8 @@ class Arrival(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     """The earlier incarnation that it counts as on each link whose disk it has come back to."""
     revived_before: dict[str, Count] = {}
     """The same for the incarnation that was taken over."""
+    unserved: dict[str, FormerDisk] = {}
+    """The links on which it came to a peer without the history. Only a vouch lets it serve one."""
 
 
 class Revision(Struct, frozen=True, forbid_unknown_fields=True):
@@ -210,6 +219,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     takeover: Takeover | None = None
     """The remaining fields are used only with this."""
     hosts: dict[str, HostEntry] = {}  # noqa: RUF012
+    survive: Count = 0
+    """How many standbys `takeover setup` gives each part, once there are enough hosts."""
     arrivals: dict[str, Arrival] = {}  # noqa: RUF012
     revision: Revision = Revision()
     retired_keys: tuple[bytes, ...] = ()
@@ -268,15 +279,24 @@ class Network(NetworkSettings, kw_only=True):
         wired |= {name for name, node in self.nodes.items() if node.processor_part}
         return wired | {name for name, at in self.hardware.items() if at.driver != DEFAULT_DRIVER}
 
-    def way_back(self, node: str) -> str:
-        """The host from which a node was taken over, if the node can still return to it."""
-        taken_from = self.arrivals.get(node, Arrival()).taken_from
-        return taken_from if taken_from == self.nodes[node].standby else ""
+    def former_disk(self, node: str, link: str) -> FormerDisk | None:
+        """The disk that a take-over has left behind, unless the node is to serve from its own."""
+        arrival, number = self.arrivals.get(node, Arrival()), self.incarnation(node).number
+        founder = self.links[link].founders[ends_of(link).index(node)] if link in self.links else 0
+        if link in arrival.revived or founder == number:
+            return None
+        if link in arrival.unserved or not arrival.taken_from:
+            return arrival.unserved.get(link)
+        return FormerDisk(arrival.taken_from, arrival.revived_before.get(link, number - 1))
+
+    def way_back(self, node: str, link: str) -> str:
+        """The host of that disk, if the node can still return to it."""
+        disk = self.former_disk(node, link)
+        return disk.host if disk and disk.host in self.nodes[node].standbys else ""
 
     def lost_hosts_of(self, link: str) -> tuple[str, ...]:
         """The hosts whose return would end the link's wait. Each end needs its way back."""
-        taken = (end for end in ends_of(link) if self.arrivals.get(end, Arrival()).taken_from)
-        hosts = {*map(self.way_back, taken)}
+        hosts = {self.way_back(end, link) for end in ends_of(link) if self.former_disk(end, link)}
         return () if "" in hosts else tuple(sorted(hosts))
 
     def parts_held_by(self, host: str) -> list[str]:

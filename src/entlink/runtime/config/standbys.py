@@ -23,7 +23,7 @@ def assign_all(network: Network, spares: Sequence[str], count: int | None = None
     if len({*map(addresses.machine, [*working, *spares])}) < 2:
         raise NetworkError("take-over needs a second host: add one with --hosts or --standby")
     ports, seen = spare_ports(network, spares), set[int]()
-    count = count or _usual_count(network)
+    count = count or network.survive or _usual_count(network)
     for part in network.parts.values():
         part.port, part.standby = next(ports) if part.port in seen else part.port, ""
         seen.add(part.port)
@@ -37,6 +37,7 @@ def assign_all(network: Network, spares: Sequence[str], count: int | None = None
 def settle(network: Network, count: int | None = None) -> None:
     """Make the standbys and the table of hosts follow an edit, or a new `count` for each part."""
     parts, fixed = network.parts, network.wired_parts | network.devices.keys()
+    network.survive = count or network.survive
     wanted, machine = count or _usual_count(network), cache(addresses.machine)
     for name, part in parts.items():
         hosts = part.hosts
@@ -50,6 +51,16 @@ def settle(network: Network, count: int | None = None) -> None:
         used |= dict.fromkeys(_choose(network, [n for n in lacking if n not in fixed], rank))
     network.hosts = {host: at for host, at in network.hosts.items() if host in used or at.is_spare}
     _check_ports(network)
+
+
+def shortfall(network: Network) -> str | None:
+    """Why the parts have fewer standbys than the operator has asked for."""
+    if (count := _usual_count(network)) >= network.survive:
+        return None
+    return (
+        f"Each part has only {count} of {network.survive} standbys. With {2 * network.survive} "
+        f"hosts, `entlink takeover setup --survive {network.survive}` gives it the rest."
+    )
 
 
 def spare_ports(network: Network, more_hosts: Iterable[str] = ()) -> Iterator[int]:

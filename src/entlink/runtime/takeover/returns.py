@@ -2,16 +2,17 @@
 
 Such a disk counts again only on links that its successor has never served. That holds for a link
 which waits in the successor's first process. Only a new version can end the wait, and the return is
-added only if there has been none.
+added only if there has been none. The host reports those links, in case it is lost too.
 """
 
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 
 from msgspec.structs import replace
 
+from entlink.model.names import link_name
 from entlink.runtime import leaving
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
@@ -54,21 +55,37 @@ class Returns:
         self._ready: tuple[Revision, dict[str, list[str]]] = Revision(), {}
         self._staying: dict[str, int] = {}
         """The incarnation of each node that has no reason to return, or no right."""
+        self._waited: dict[str, tuple[int, set[str]]] = {}
+        """By node, an incarnation and the links that have waited in its first process."""
         self._leaving: dict[str, float] = {}
         """Since when each node is being drained."""
         self._put_off: dict[str, float] = {}
         """When each node last had to stay for what only its disk has."""
 
-    def ready(self, network: Network, candidates: Iterable[str]) -> dict[str, list[str]]:
+    def ready(self, network: Network, homes: Mapping[str, set[str]]) -> dict[str, list[str]]:
         """The nodes that can leave this version now, each with the links that wait for it."""
-        nodes = [n for n in candidates if self._staying.get(n) != network.incarnation(n).number]
-        if nodes or self._leaving:
-            self._errand.start_if_due(partial(self._review, network, nodes))
+        homes = {
+            n: at
+            for n, at in homes.items()
+            if self._staying.get(n) != network.incarnation(n).number
+        }
+        if homes or self._leaving:
+            self._errand.start_if_due(partial(self._review, network, homes))
         revision, ready = self._ready
-        return {n: ready[n] for n in nodes if n in ready and revision == network.revision}
+        nodes = ready.keys() & homes.keys() if revision == network.revision else ()
+        return {
+            n: links for n in nodes if (links := rules.homeward(network, n, ready[n], homes[n]))
+        }
 
-    def _review(self, network: Network, nodes: list[str]) -> None:
-        reports = self._inspect(network, nodes)
+    def unserved(self, network: Network) -> dict[str, list[str]]:
+        return {
+            node: sorted(links)
+            for node, (number, links) in self._waited.items()
+            if links and number == network.incarnation(node).number
+        }
+
+    def _review(self, network: Network, homes: Mapping[str, set[str]]) -> None:
+        reports = self._inspect(network, homes)
         supervisor = locks.supervisor_name(self._host)
         if (answer := desk.ask(self._layout, supervisor, Question("report"), 5)) is None:
             return
@@ -78,7 +95,11 @@ class Returns:
             if node not in answer.first_runs or all(end.has_whole_history for end in report.links):
                 if node in answer.started:
                     self._staying[node] = network.incarnation(node).number
-            elif self._may_leave(network, report):
+                continue
+            self._note_waits(network, report)
+            links = rules.waiting_links(network, node, report.links)
+            is_expected = links and rules.homeward(network, node, links, homes[node])
+            if is_expected and self._may_leave(network, report):
                 waiting[node] = report
                 self._leaving.setdefault(node, time.monotonic())
         self._call_off(network, self._leaving.keys() - waiting.keys())
@@ -87,6 +108,16 @@ class Returns:
             network, waiting.keys() - idle.keys(), lambda client: client.drain(until="restarted")
         )
         self._ready = network.revision, rules.returning(network, idle)
+
+    def _note_waits(self, network: Network, report: Report) -> None:
+        node, number = report.node, network.incarnation(report.node).number
+        links = {
+            link_name(node, end.peer)
+            for end in report.links
+            if end.awaits_operator and end.incarnation == number and not end.is_copying_archive
+        }
+        links.update(self.unserved(network).get(node, ()))
+        self._waited = self._waited | {node: (number, links)}  # The warden's loop reads it.
 
     def _may_leave(self, network: Network, report: Report) -> bool:
         """Whether links wait for the node, and a drain may let it leave nothing behind."""

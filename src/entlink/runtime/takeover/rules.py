@@ -8,11 +8,11 @@ import copy
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
-from entlink.model.names import ends_of, link_name
+from entlink.model.names import ends_of, link_name, links_at
 from entlink.runtime import leaving
 from entlink.runtime.config.board import HostReport, Notices
 from entlink.runtime.config.layout import Hold
-from entlink.runtime.config.network import Arrival, Network, Revision
+from entlink.runtime.config.network import Arrival, FormerDisk, Network, Revision
 from entlink.wire.client_messages import LinkReport
 
 
@@ -72,43 +72,69 @@ def _lacks_more(report: HostReport, present: HostReport | None, part: str) -> bo
     return report.awaits.get(part, 0) < present.awaits.get(part, present.revision.number + 1)
 
 
+def best_standby(network: Network, notices: Notices, name: str, load: Counter[str]) -> str:
+    """The first that runs and can take the part, or else the first that runs, or else the first.
+
+    One that only lacks the latest version is not passed over, as it will have that in a moment.
+    """
+    return _best_standby(network, notices, _running(network, notices), name, load)
+
+
+def _best_standby(
+    network: Network, notices: Notices, running: set[str], name: str, load: Counter[str]
+) -> str:
+    is_node = name in network.nodes
+    part = network.nodes[name] if is_node else network.parts[name]
+    hosts = [host for host in part.standbys if host in running] or [part.standby]
+    able = (
+        host
+        for host in hosts
+        if not unfitness(network, notices, notices.reports.get(host), [name])
+        and (not is_node or _has_room(network, host, load[host]))
+    )
+    return next(able, hosts[0])
+
+
 def successors(network: Network, notices: Notices, names: Iterable[str]) -> dict[str, str]:
-    """The host to which each part would go: the first of its standbys that runs, if any does."""
-    running, parts = _running(network, notices), network.parts
-    return {
-        name: next(filter(running.__contains__, parts[name].standbys), parts[name].standby)
-        for name in names
-    }
+    """The host to which each of these parts of lapsed hosts would go."""
+    plan = _plan(network, notices)
+    return {name: plan[name][0] for name in names}
 
 
 def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
     """What keeps each part of a lapsed host from being taken over, or None if nothing does."""
+    return {name: why for name, (_, why) in _plan(network, notices).items()}
+
+
+def _plan(network: Network, notices: Notices) -> dict[str, tuple[str, str | None]]:
+    """Each part of a lapsed host, with its standby and what keeps it from going there."""
     lapsed, reports = lapsed_hosts(network, notices), current_reports(network, notices)
     parts = {name: part for name, part in network.parts.items() if part.host in lapsed}
-    if 2 * len(_running(network, notices)) < len(network.hosts):
-        return dict.fromkeys(parts, "most hosts have no lease")
+    if 2 * len(running := _running(network, notices)) < len(network.hosts):
+        return {name: (part.standby, "most hosts have no lease") for name, part in parts.items()}
     witnessed = _witnessed_parts(network, reports)
     load = Counter(node.host for node in network.nodes.values())
-    found: dict[str, str | None] = {}
-    for name, standby in successors(network, notices, parts).items():
-        part, is_node = parts[name], name in network.nodes
+    found: dict[str, tuple[str, str | None]] = {}
+    for name, part in parts.items():
+        standby = _best_standby(network, notices, running, name, load)
+        is_node, why = name in network.nodes, None
         if not standby:
-            found[name] = "real hardware cannot move"
+            why = "real hardware cannot move"
         elif not notices.has_seen(part.host):  # Its parts may serve without a warden.
-            found[name] = "it has yet to start with etcd"
-        elif why := unfitness(network, notices, reports.get(standby), [name]):
-            found[name] = f"the standby {standby} {why}"
+            why = "it has yet to start with etcd"
+        elif lack := unfitness(network, notices, reports.get(standby), [name]):
+            why = f"the standby {standby} {lack}"
         elif part.host not in reports[standby].silent:
-            found[name] = f"it still answers the probes of {standby}"
+            why = f"it still answers the probes of {standby}"
         elif _is_cooling(notices, name, part.host):
-            found[name] = "the last take-over was too recent"
+            why = "the last take-over was too recent"
         elif name not in witnessed:
-            found[name] = "no neighbour runs with a link's whole history"
+            why = "no neighbour runs with a link's whole history"
         elif is_node and not _has_room(network, standby, load[standby]):
-            found[name] = f"the standby {standby} is full"
+            why = f"the standby {standby} is full"
         else:
-            found[name] = None
             load[standby] += is_node
+        found[name] = standby, why
     return found
 
 
@@ -156,18 +182,45 @@ def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set
 def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Network:
     after = _with_hosts_swapped(network, parts, successors(network, notices, parts))
     for node in filter(network.nodes.__contains__, parts):
+        disks, host = _unserved_after(network, notices, node, parts), after.nodes[node].host
         after.arrivals[node] = Arrival(
             taken_from=network.nodes[node].host,
             holds=notices.holds_of(network, node),
+            revived={link: disk.incarnation for link, disk in disks.items() if disk.host == host},
             revived_before=network.arrivals.get(node, Arrival()).revived,
+            unserved={link: disk for link, disk in disks.items() if disk.host != host},
         )
     return after
 
 
+def _unserved_after(
+    network: Network, notices: Notices, node: str, taken: Collection[str]
+) -> dict[str, FormerDisk]:
+    """The links on which the node's successor meets no history, and the disks that have theirs.
+
+    A link that has waited in the node's first process, or whose ends came at once, is never served
+    by this incarnation without a vouch. So an earlier disk stays the last one that has served.
+    """
+    host, waited = network.nodes[node].host, {*network.arrivals.get(node, Arrival()).unserved}
+    report, found = notices.reports.get(host), {}
+    if report and report.incarnations.get(node) == network.incarnation(node).number:
+        waited.update(report.unserved.get(node, ()))
+    for link in links_at(node, network.links):
+        if link in waited and (disk := network.former_disk(node, link)):
+            found[link] = disk
+        elif all(end in taken for end in ends_of(link)):
+            counted = network.incarnations_of_ends(link)[ends_of(link).index(node)]
+            found[link] = FormerDisk(host, counted)
+    return found
+
+
 def after_move(
-    network: Network, parts: list[str], holds: Mapping[str, tuple[Hold, ...]]
+    network: Network,
+    parts: list[str],
+    holds: Mapping[str, tuple[Hold, ...]],
+    hosts: Mapping[str, str] | None = None,
 ) -> Network:
-    after = _with_hosts_swapped(network, parts)
+    after = _with_hosts_swapped(network, parts, hosts)
     for part in parts:
         after.arrivals.pop(part, None)
     after.arrivals |= {node: Arrival(holds=holds[node]) for node in parts if holds.get(node)}
@@ -184,15 +237,32 @@ def surroundings(network: Network, parts: Collection[str]) -> dict[str, object]:
     return links | {n: (network.incarnation(n), places[n].hosts) for n in near & places.keys()}
 
 
+def homes(network: Network, notices: Notices, host: str) -> dict[str, set[str]]:
+    """The nodes on `host` that have a way back, each with those of its former hosts that run."""
+    reports, found = current_reports(network, notices), {}
+    for node, arrival in network.arrivals.items():
+        former = {arrival.taken_from, *(disk.host for disk in arrival.unserved.values())}
+        if (at := network.nodes[node]).host == host and (back := former.intersection(at.standbys)):
+            found[node] = {
+                each for each in back if not unfitness(network, notices, reports.get(each), [node])
+            }
+    return found
+
+
 def may_return(network: Network, notices: Notices, host: str) -> list[str]:
-    """The nodes that `host` has taken over, and whose former hosts are back."""
-    reports = current_reports(network, notices)
-    return [
-        node
-        for node in network.arrivals
-        if network.nodes[node].host == host
-        and not unfitness(network, notices, reports.get(network.way_back(node)), [node])
-    ]
+    """The nodes that `host` has taken over, and one of whose former hosts is back."""
+    return [node for node, hosts in homes(network, notices, host).items() if hosts]
+
+
+def homeward(network: Network, node: str, waiting: list[str], hosts: Collection[str]) -> list[str]:
+    """The `waiting` links, led by one whose disk is on these hosts, or none if the node stays.
+
+    It also stays while a link waits for the peer at a disk that it has come back to. Otherwise it
+    could go to and fro between two disks.
+    """
+    links = sorted(waiting, key=lambda link: network.way_back(node, link) not in hosts)
+    is_awaiting_peer = not network.arrivals[node].revived.keys().isdisjoint(waiting)
+    return links if network.way_back(node, links[0]) in hosts and not is_awaiting_peer else []
 
 
 def returning(network: Network, ends: Mapping[str, Iterable[LinkReport]]) -> dict[str, list[str]]:
@@ -230,12 +300,19 @@ def waiting_links(
 def after_return(
     network: Network, unserved: Mapping[str, list[str]], holds: Mapping[str, tuple[Hold, ...]]
 ) -> Network:
-    """Each node goes back to the disk that it left, which counts again on its `unserved` links."""
-    after = _with_hosts_swapped(network, list(unserved))
+    """Each node goes back to the disk of the first of its `unserved` links.
+
+    That disk counts again on those that it has last served. The others keep their own ways back.
+    """
+    hosts = {node: network.way_back(node, links[0]) for node, links in unserved.items()}
+    after = _with_hosts_swapped(network, list(unserved), hosts)
     for node, links in unserved.items():
-        left, before = network.incarnation(node).number - 1, network.arrivals[node].revived_before
-        revived = {link: before.get(link, left) for link in links}
-        after.arrivals[node] = Arrival(holds=holds.get(node, ()), revived=revived)
+        disks = {link: disk for link in links if (disk := network.former_disk(node, link))}
+        after.arrivals[node] = Arrival(
+            holds=holds.get(node, ()),
+            revived={link: at.incarnation for link, at in disks.items() if at.host == hosts[node]},
+            unserved={link: at for link, at in disks.items() if at.host != hosts[node]},
+        )
     return after
 
 

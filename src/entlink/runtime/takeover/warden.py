@@ -234,6 +234,7 @@ class Warden:
             missing=witnesses.answered(),
             silent=[host for host in missing if self._probes.silence_s(host) >= SUSPECT_AFTER_S],
             whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole()),
+            unserved=self._returns.unserved(self._network),
             removal_marks=self._marks,
             revoked=self._revocations.unpublished(self._network),
             lagging=self._reloads.lagging(self._network, self._host),
@@ -308,5 +309,5 @@ class Warden:
 
     def _send_back(self, notices: Notices) -> None:
         network = self._network
-        if unserved := self._returns.ready(network, rules.may_return(network, notices, self._host)):
+        if unserved := self._returns.ready(network, rules.homes(network, notices, self._host)):
             self._moves.send_back(network, unserved)
