@@ -444,6 +444,17 @@ def test_a_late_answer_to_an_earlier_question_proves_nothing(kind, request, make
     assert_billed(layout, capsys, "a:b", 2)
 
 
+def test_no_network_is_given_anothers_database(postgres, make_cluster, capsys, tmp_path):
+    layout = make_cluster(PAIR, records=(url := postgres.new_database())).layout
+    assert_serves(layout)
+    assert_stored(layout, 1, [FIRST])
+    (links := tmp_path / "links.csv").write_text(LINKS_CSV)
+    assert command(Layout(tmp_path / "new"), "init", links, "--records", url) == 2
+    other = create_network(tmp_path / "other", PAIR)
+    assert command(other, "recorder", "add", "--records", url) == 2
+    assert capsys.readouterr().err.count("holds the records of another network") == 2
+
+
 def test_only_the_hosts_of_recorders_get_the_password(tmp_path):
     url, hosts = "postgresql://entlink:s3cret@127.0.0.1:1/bills", ["127.0.0.1", "127.0.0.2"]
     layout = create_network(tmp_path / "first", PAIR, hosts=hosts, records=url)

@@ -156,12 +156,12 @@ def create(args: argparse.Namespace) -> Layout:
     )
 
 
-def check_database(url: str | None, *, is_here: bool) -> None:
+def check_database(url: str | None, network: str = "", *, is_here: bool) -> None:
     """A recorder on another machine may reach a database that this one cannot."""
     if url is not None:
         without_secrets(url)
         try:
-            try_database(url)
+            try_database(url, network)
         except NetworkError as error:
             if is_here:
                 raise

@@ -46,7 +46,7 @@ def run(args: argparse.Namespace) -> int:
         print(*columns(["RECORDER", "HOST", "PORT", "STORE"], rows), sep="\n")
     elif args.action == "add":
         hosts = [args.host] if args.host else [node.host for node in network.nodes.values()]
-        check_database(args.records, is_here=all(map(is_loopback, hosts)))
+        check_database(args.records, network.id, is_here=all(map(is_loopback, hosts)))
         announce(layout, changes.add_recorders(layout, args.records or "", args.host))
     elif args.action == "remove":
         at_stake = [] if args.force else records_at_stake(layout, network, [args.name], gone=True)

@@ -6,7 +6,8 @@ from typing import NamedTuple, Protocol
 
 NOTE = "#"
 """No order's name begins so."""
-_PINNED = f"{NOTE}!"
+PINNED = f"{NOTE}!"
+"""No bound drops a note whose name begins so, before every record store has it."""
 
 
 class DiskError(Exception):
@@ -34,13 +35,8 @@ class ArchivedOrder(NamedTuple):
     @classmethod
     def note(cls, link: str, body: bytes, *, is_pinned: bool = False) -> "ArchivedOrder":
         """An entry that is only for the record stores. No index has it."""
-        name = (_PINNED if is_pinned else NOTE) + blake2b(body, digest_size=12).hexdigest()
+        name = (PINNED if is_pinned else NOTE) + blake2b(body, digest_size=12).hexdigest()
         return cls(name, link, 0, 0, body)
-
-    @property
-    def is_pinned(self) -> bool:
-        """No bound drops such a note before every record store has it."""
-        return self.name.startswith(_PINNED)
 
     @property
     def is_note(self) -> bool:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from operator import methodcaller
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,7 +28,7 @@ from entlink.storage.disk import (
     NewerFormat,
 )
 from entlink.storage.index import NameIndex
-from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
+from entlink.storage.interface import PINNED, ArchivedOrder, Damaged, DiskError
 from entlink.storage.jobs import Chore, Job, Jobs, run
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
@@ -40,6 +41,7 @@ CHECKPOINT_ENTRIES = 128
 MAX_EXTRA_FORGOTTEN = 256
 """A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
 _PINNED_STEP_BYTES = 64 << 10
+_is_pinned = methodcaller("startswith", PINNED)
 _CHECK_FILES_NS = 60 * SECOND
 
 Snapshot = Callable[[], Iterable[bytes]]
@@ -275,11 +277,12 @@ class DiskLedger(metaclass=Slotted):
 
     @property
     def is_pinned(self) -> bool:
-        return self._archive.is_pinned or any(entry.is_pinned for entry in self._recent)
+        return self._archive.is_pinned or any(map(_is_pinned, self._unarchived))
 
     def pinned_notes(self) -> Iterator[list[bytes]]:
         """The conversion of an old disk has pinned their places, and not the notes themselves."""
-        waiting, spool = [each.body for each in self._waiting() if each.is_pinned], self.spool(())
+        waiting = [each.body for each in self._waiting() if _is_pinned(each.name)]
+        spool = self.spool(())
         while spool.place < self._archive.pinned_until:
             yield [each.body for each in spool.read(_PINNED_STEP_BYTES) if not each.link]
         if waiting:
@@ -320,8 +323,9 @@ class DiskLedger(metaclass=Slotted):
         self._has_more_to_forget = self.has_expired_entries
         try:
             if entries:
+                has_pinned = any(map(_is_pinned, self._unarchived))
                 yield from archive.add([(self._running_ns, entry) for entry in entries])
-                if any(entry.is_pinned for entry in entries):
+                if has_pinned:
                     archive.pin()
                 self._carried = {}
                 while entries:

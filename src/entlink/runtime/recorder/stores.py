@@ -5,7 +5,7 @@ import secrets
 import time
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -72,8 +72,10 @@ def named_errors() -> Iterator[None]:
 
 
 @named_errors()
-def try_database(url: str) -> None:
-    connect(Place(url)).close()
+def try_database(url: str, network: str) -> None:
+    """A `network` that has no `id` yet can take only a database that is nobody's."""
+    with closing(connect(Place(url))) as store:
+        check_owner(store, network)
 
 
 def connect(place: Place) -> Store:
