@@ -135,7 +135,7 @@ def test_a_noisy_link_is_trouble_and_its_measurements_are_shown():
 
 def test_a_link_that_fails_all_that_it_admits_is_trouble():
     readings = both("idle", "idle")
-    readings["b"].links[0].fails_all = True
+    readings["a"].links[0].fails_all = True
     overview = assess(PAIR, readings)
     assert (overview.health, overview.links[0].state) == ("degraded", "failing")
-    assert "from b" in overview.links[0].why
+    assert "no pairs" in overview.links[0].why

@@ -51,20 +51,22 @@ def fails_all(cluster):
     return [cluster.inspect(node).links[0].fails_all for node in "ab"]
 
 
-def order_for(cluster, seconds, deadline_ms=500):
+def order_for(cluster, seconds, node="b", mode="keep"):
     for _ in range(2 * seconds):
-        cluster.app("b").order("a", Terms("keep", 1, 0.8, deadline_ms))
+        cluster.app(node).order("ba"[node == "b"], Terms(mode, 1, 0.8, 500))
         cluster.run(0.5)
 
 
-def test_a_link_that_admits_orders_and_makes_no_pairs_says_so_until_it_is_mended():
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("mode", ["keep", "measure"])
+def test_a_link_that_admits_orders_and_makes_no_pairs_says_so_until_it_is_mended(node, mode):
     cluster = Cluster([link()])
     order_for(cluster, 5)
     (served,) = cluster.nodes["a"].node.links
     served.end.grants.end_epoch()
     assert fails_all(cluster) == [False, False]
-    order_for(cluster, 5)
-    assert fails_all(cluster) == [False, True]
+    order_for(cluster, 5, node, mode)
+    assert fails_all(cluster) == [True, False]
     cluster.inject("kill", "a", for_s=0.1)
     cluster.run(2)
     assert fails_all(cluster) == [False, False]

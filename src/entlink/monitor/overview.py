@@ -328,7 +328,7 @@ def _link_state(
     decisive = next(iter(states.values()))
     for node, report in ends.items():
         if decisive in SERVING and report and report.fails_all:
-            return "failing", f"it admits orders from {node}, and makes no pairs for them"
+            return "failing", "it admits orders, and makes no pairs for them: restart one end"
         if decisive in SERVING and report and (cause := report.refuses_all_for):
             why = meaning(Reason.OVERLOADED, cause)
             return "refusing", f"it has lately admitted no order from {node}, as {why}"

@@ -12,6 +12,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.fruitless import FruitlessSpell, Progress
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
@@ -49,6 +50,7 @@ class Lead(metaclass=Slotted):
         self._short_orders = self._reservations.short_orders
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
+        self._fruitless, self._batches = FruitlessSpell(), 0
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
         self._last_look: tuple[int, records.Epoch | None] = 0, None  # at lingering orders
@@ -103,7 +105,7 @@ class Lead(metaclass=Slotted):
             if order.standing:
                 self._standing.drop(order)
             elif record.failure or (record.verdict and record.verdict.reason):
-                self._admissions.failed(order, now)
+                self._failed(order, now)
             if record.verdict:
                 if self._short_orders.trials:
                     self._short_orders.decided(record, now)
@@ -174,6 +176,13 @@ class Lead(metaclass=Slotted):
     def is_untested(self) -> bool:
         return bool(self.measurements.fidelity_loss) and self.measurements.fidelity is None
 
+    def fails_all(self, now: int) -> bool:
+        return self._fruitless.shows(self._progress, now)
+
+    @property
+    def _progress(self) -> Progress:
+        return self._end.book.epoch, self._end.herald_delays.at, self._batches
+
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
 
@@ -240,6 +249,13 @@ class Lead(metaclass=Slotted):
         elif self._epochs.is_equipped():
             is_accepted = record.receiver_bases is not None or self._is_brief(order)
             self._serve(order, attended and is_accepted, now)
+
+    def _failed(self, order: LinkOrder, now: int) -> None:
+        self._admissions.failed(order, now)
+        record = order.record
+        reason = record.failure or (record.verdict and record.verdict.reason)
+        if reason == Reason.DEADLINE and order.attended and order.far.is_attended:
+            self._fruitless.failed(record, self._progress, self._end.time_ms(now), now)
 
     def _is_brief(self, order: LinkOrder) -> bool:
         """In its first epoch, the follower accepts or refuses it before it gets its stream."""
@@ -451,6 +467,7 @@ class Lead(metaclass=Slotted):
             return
         if not self._findings.vouches(now):  # After a pause, input comes before the alarms.
             return
+        self._batches += 1
         order = self._streams.heard(batch.stream, len(batch.bells))
         if order and not order.record.ended and (missing := rules.missing(order.record)) > 0:
             bells, stamp = batch.bells[:missing], self._epochs.stamp()

@@ -123,7 +123,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         unsaved_orders=[order.name for order, count in unsaved.items() if count][:_NAMED_ORDERS],
         is_too_slow=link.is_too_slow(now),
         refuses_all_for=None if running else link.tally.refuses_all_for(now),
-        fails_all=link.tally.fails_all(now),
+        fails_all=link.lead is not None and link.lead.fails_all(now),
         unread_orders=sum(map(_is_unread, end.book.open.values())),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,

@@ -11,7 +11,6 @@ from entlink.model.recent import Recent
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 from entlink.node.histogram import WaitHistogram
-from entlink.node.service.fruitless import FruitlessSpell
 from entlink.wire.client_messages import Refused
 from entlink.wire.records import Record, RecordedVerdict, Ticket
 
@@ -86,7 +85,7 @@ class Tally:
         self._overloaded_at = -NEVER
         self._acknowledged_when_late: tuple[int, ...] = ()
         self._spell: _Spell | None = None
-        self._end, self._fruitless = end, FruitlessSpell()
+        self._end = end
 
     @property
     def answers_late(self) -> bool:
@@ -98,9 +97,6 @@ class Tally:
         spell = self._present_spell(now)
         lasts = spell and spell.last_at - spell.began_at >= _FAULT_SHOWS_NS
         return spell.cause if spell and lasts and spell.refusals >= _FAULTS_IN_A_ROW else None
-
-    def fails_all(self, now: int) -> bool:
-        return self._fruitless.shows((self._end.book.epoch, self.counters["pairs"]), now)
 
     def _present_spell(self, now: int) -> _Spell | None:
         spell, acknowledged = self._spell, self.counters["acknowledged"]
@@ -230,10 +226,6 @@ class Tally:
                 if not verdict.refused and verdict.reason is not Reason.CANCELLED:
                     is_luck = ticket.terms.round is not None and verdict.reason in _BAD_LUCK
                     self.counters["rounds_missed" if is_luck else "broken"] += 1
-                if not verdict.refused and verdict.reason is Reason.DEADLINE:
-                    progress = self._end.book.epoch, self.counters["pairs"]
-                    times = record.admitted_ms, self._end.time_ms(now), now
-                    self._fruitless.failed(progress, record.chance, *times)
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:

@@ -134,7 +134,7 @@ class LinkReport(Struct):
     unread_orders: int = 0
     """Orders that have ended, and whose receiver at this end has yet to acknowledge their pairs."""
     fails_all: bool = False
-    """The link goes on admitting this end's orders, and has of late made no pair for any."""
+    """At the lead: the link goes on admitting orders, and has of late made no pair for any."""
 
 
 class Report(BaseEvent):
