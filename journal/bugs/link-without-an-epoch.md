@@ -6,7 +6,7 @@
 
 **Cause.** An end stopped serving its epoch whenever it thought that a session might have changed. The lead opens another only if one really has.
 
-**Fix.** An end compares the sessions themselves, and so needs no list of the settings that matter. `status` calls a link `failing` if it goes on admitting orders and makes no pairs for them, whatever the cause.
+**Fix.** An end compares the sessions themselves, and so needs no list of the settings that matter. `status` calls a link `failing` if it goes on admitting orders and makes no pairs for them, whatever the cause. The lead judges that, as a first version at the requester's end also blamed the link for a receiver that kept crashing.
 
 **Cost.** None.
 

@@ -11,9 +11,11 @@ from entlink.model.time import MS, SECOND
 from entlink.model.windows import Window
 from entlink.policy.admission import Admission
 from entlink.policy.calendar import Calendar
+from entlink.policy.queue import Queue
 from entlink.wire.records import WindowsChanged
 from tests.support.virtual import SENSING, key, link, run_to_end
 from tests.support.windows import APPS, DAY_S, HOUR_S, Desk, network, poisson
+from tests.virtual.test_one_pace import count_calls
 
 STEPS = [
     *("admit", "restore", "grant", "bound", "pace", "remove", "review", "review_at"),
@@ -178,3 +180,16 @@ def test_a_clock_that_is_ahead_books_no_window_over_another():
     early = cluster.app("a", "key").order("b", SENSING, window="w")
     run_to_end(cluster, early)
     assert early.declined.reason is Reason.WINDOW_CLOSED and early.declined.retry_after_ms
+
+
+def test_a_batch_of_measured_pairs_seldom_walks_bookings_times_queued_orders(monkeypatch):
+    cluster = Cluster([link(success_prob=1e-3)], APPS)
+    for terms in 10 * [key(20_000, 3_000_000), Terms("keep", 5000, 0.8, 3_000_000, hold_ms=1)]:
+        cluster.app("a").order("b", terms)
+        cluster.run(0.005)
+    paces, walks = (
+        count_calls(monkeypatch, Admission, "pace"),
+        count_calls(monkeypatch, Queue, "claims"),
+    )
+    cluster.run(5)
+    assert len(walks) < len(paces) / 3

@@ -385,7 +385,17 @@ class Schedule(ABC):
         if self.slices.near:
             most -= self.calendar.all_unclaimed(self.calendar.claimed(now))
         most = max(most, bookings.booked + reserve / 8)
-        bookings.share_out(min(most, part))
+        bookings.share_out(so_far := min(most, part))
+        part = bookings.part
+        bookings.share_out(most)
+        if bookings.part > part:
+            bookings.share_out(so_far)
+            self._squeeze_the_queue(most, now)
+        queue.cool(now)
+
+    def _squeeze_the_queue(self, most: float, now: int) -> None:
+        """Give the bookings up to `most`, if the queued jobs can afford it. This walks both."""
+        queue, bookings, reserve = self.queue, self.bookings, self.reserve
         before, part = queue.claims(now), bookings.part
         for more, of_reserve in (most, 0.0), (min(most, part + reserve / 8), 0.25):
             bookings.share_out(more)
@@ -396,7 +406,6 @@ class Schedule(ABC):
                 break
         else:
             bookings.share_out(part)
-        queue.cool(now)
 
     def _ration(self, entry: Entry, count: int, now: int) -> int:
         """Rationed orders take turns, and each waits until half of its qubits are free."""
