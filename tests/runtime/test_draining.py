@@ -67,10 +67,10 @@ def test_standing_orders_whose_holds_overlap_do_not_keep_a_node_from_restarting(
 
 
 def test_all_running_nodes_restart_but_never_two_neighbours_at_once(make_cluster, monkeypatch):
-    def have_it_end(layout, node, wish):
+    def have_it_end(layout, node, *wish):
         overlaps.append({node, *busy})
         busy.add(node)
-        return real(layout, node, wish)
+        return real(layout, node, *wish)
 
     def await_links(layout, args, down):
         down = await_really(layout, args, down)
@@ -166,3 +166,19 @@ def test_a_restore_that_gives_up_leaves_a_drain_that_was_kept_meanwhile(cluster)
         assert command(cluster.layout, "drain", "b", "--keep") == 0
         raise KeyboardInterrupt
     assert cluster.layout.hold("b", "drained").exists()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupt_calls_off_what_a_restart_of_all_has_begun(cluster, number):
+    words = sys.executable, "-m", "entlink", "restart", "--all", "--dir", cluster.layout.directory
+    with (
+        clients(cluster) as (alice, bob, _),
+        Client(cluster.layout.credential("a", "operator")) as a,
+    ):
+        next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
+        run = a.inspect().run
+        with subprocess.Popen(["env", "--default-signal", *words]) as restarting:
+            eventually(lambda: a.inspect().draining)
+            restarting.send_signal(number)
+            assert restarting.wait(PATIENCE_S) == 128 + number
+        assert (a.inspect().draining, a.inspect().run) == (False, run)

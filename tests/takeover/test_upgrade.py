@@ -1,18 +1,25 @@
 """All hosts switch together to the release that is installed on them."""
 
 import os
+import shutil
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack
 
-from entlink.runtime.config.board import Board
+import pytest
+
+import entlink
+from entlink.runtime.config.board import Board, HostReport, Trial, Upgrade
+from entlink.runtime.config.network import Revision
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control, locks
 from entlink.runtime.recorder.asking import asking_store
 from entlink.wire.queries import GetUsage, Selection, UsageAnswer
 from tests.runtime.test_tickets_on_processes import Lane
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, link_state
-from tests.support.sites import SPARE, A, B, C
+from tests.support.sites import SPARE, A, B, C, warden_of
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
 from tests.takeover.test_lost_hosts import finished_order, state_of
 
@@ -119,3 +126,42 @@ def test_all_hosts_come_back_from_an_interrupted_switch_although_their_options_a
         eventually(lambda: len(runs() - earlier) == len(HOSTS))
         await_link(site.first, "a", "b")
         assert [up.poll() for up in ups] == [None] * 4
+
+
+def test_an_upgrade_switches_no_host_once_another_has_begun_its_trials(site):
+    first, second = Upgrade("first"), Upgrade("second")
+    site.kill(*HOSTS)
+    site.board.announce(first, 3600)
+    site.board.announce(second, 3600)
+    with pytest.raises(NetworkError, match="nothing was switched"):
+        site.board.announce(Upgrade(first.id, switches=True), 3600)
+    site.board.withdraw(first)
+    site.board.announce(switch := Upgrade(second.id, switches=True), 3600)
+    site.board.report(A, HostReport(Revision(), trial=Trial(second.id)))
+    with pytest.raises(NetworkError, match=f"is switching {A}"):
+        site.board.announce(first, 3600)
+    assert site.board.notices().upgrade == switch
+    site.board.report(A, HostReport(Revision()))
+    site.board.announce(first, 3600)
+
+
+def test_a_dry_run_leaves_another_upgrade_alone(site, capsys):
+    site.await_reports(bool)
+    site.board.announce(other := Upgrade("other"), 3600)
+    assert "another `entlink upgrade`" in site.said(capsys, "upgrade", "--dry-run", status=2)
+    assert site.board.notices().upgrade == other
+
+
+def test_a_warden_starts_again_after_another_release_has_been_installed(
+    site, tmp_path, capsys, monkeypatch
+):
+    package = shutil.copytree(entlink.__path__[0], tmp_path / "installed" / "entlink")
+    monkeypatch.setenv("PYTHONPATH", str(package.parent))
+    site.kill(A)
+    site.start(A)
+    site.running[A].wait_ready()
+    shutil.rmtree(package)
+    os.kill(warden_of(site.running[A]), signal.SIGKILL)
+    site.lapse(A)
+    eventually(lambda: A in site.board.notices().leased)
+    assert "4 of 4" in site.said(capsys, "app", "add", "carol", "c", status=0)

@@ -305,3 +305,18 @@ def test_a_host_that_can_save_no_version_gives_its_parts_away_in_turn(site, monk
     assert command(site.first, "move", "a", "--force") == 0
     assert site.latest.nodes["a"].host == SPARE
     assert "a" not in site.running[A].pids()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_wish_that_was_called_off_does_not_return_with_a_snapshot_of_etcd(site, restarts):
+    await_link(site.first, "b", "c")
+    with in_the_drain(site, "c") as (move, _):
+        (wish,) = site.board.notices().moves.values()
+        move.send_signal(signal.SIGINT)
+        move.wait()
+        eventually(lambda: not site.report("c").draining)
+    if restarts:
+        kill_warden(site, C)
+    site.board.change_move(wish)
+    eventually(lambda: not site.board.notices().moves or site.latest.incarnations)
+    assert site.latest.incarnations == {}

@@ -27,6 +27,7 @@ from entlink.cli.init import name_new_stores, warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.cli.signals import tidying_on_signals
+from entlink.cli.takeover import keep_ways_back
 from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
@@ -41,6 +42,7 @@ from entlink.runtime.departure import Depth, left_by_force
 from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
 from entlink.runtime.recorder.leaving import records_at_stake, stayers
+from entlink.runtime.takeover.rules import best_standby
 from entlink.wire.client_messages import LinkReport, Report
 
 _ANSWER_WITHIN_S = 5
@@ -72,11 +74,11 @@ def run(args: argparse.Namespace) -> int:
     layout = first_layout_of(args)
     changes.follow_addresses(layout)
     network = load_network(layout)
-    hosts = _destinations(network, _chosen_parts(network, args), args.to)
+    hosts = _destinations(layout, network, _chosen_parts(network, args), args.to)
     changes.check_moves(network, hosts)
     if network.takeover:
-        network = _make_standbys(layout, network, hosts)
-        if not args.force:
+        _make_standbys(layout, network, hosts)
+        if not (args.force and args.to):
             _check_destinations(layout, network, hosts)
     readings = _ask_around(layout, network, hosts)
     reports = {node: each for node in hosts if isinstance(each := readings.get(node), Report)}
@@ -147,7 +149,7 @@ def _have_hosts_move(
     """Returns the parts that have moved, what force has given up, and why others have stayed."""
     incarnations.check_unmoved(network := load_network(layout), unmoved)
     board, parts = Board(layout, network), network.parts
-    ready = [part for part, host in hosts.items() if host == parts[part].standby]
+    ready = {part: host for part, host in hosts.items() if host in parts[part].standbys}
     heirs = {name: unmoved[name] for name in unmoved.keys() & network.recorders.keys()}
     asked = wishes.wishes_for(
         network, board.notices(), ready, to_drain, args.timeout, is_forced=args.force, stayers=heirs
@@ -287,16 +289,17 @@ def _to_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> 
     return {part: host for part, host in hosts.items() if part in have_run and parts[part].standby}
 
 
-def _make_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> Network:
+def _make_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:
+    """A host that is new to a part replaces its first standby, and needs its secrets first."""
     parts, hosts = network.parts, _to_standbys(layout, network, hosts)
-    if new := {part: host for part, host in hosts.items() if host != parts[part].standby}:
+    if new := {part: host for part, host in hosts.items() if host not in parts[part].standbys}:
+        if new.keys() & network.arrivals.keys():
+            keep_ways_back(layout, lambda name, node: node.standbys[name in new :])
         announce(layout, changes.set_standbys(layout, new))
-    if strangers := [host for part, host in new.items() if host not in parts[part].standbys]:
         raise CommandError(
-            f"nothing has moved yet, but {min(strangers)} is now the standby of those parts. "
+            f"nothing has moved yet, but {min(new.values())} is now the standby of those parts. "
             "Export, hand out the rewritten credentials, and run this again"
         )
-    return load_network(layout) if new else network
 
 
 def _check_destinations(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:
@@ -323,12 +326,14 @@ def _chosen_parts(network: Network, args: argparse.Namespace) -> list[str]:
     return list(dict.fromkeys(map(network.part_for, args.parts)))
 
 
-def _destinations(network: Network, parts: list[str], to: str | None) -> dict[str, str]:
+def _destinations(
+    layout: Layout, network: Network, parts: list[str], to: str | None
+) -> dict[str, str]:
     """Without a given host, a station follows the leads of most of its links."""
     if to:
         return dict.fromkeys(parts, to)
     if all(network.parts[part].standby for part in parts):
-        return {part: network.parts[part].standby for part in parts}
+        return _best_standbys(layout, network, parts)
     leaving = {machine(network.parts[part].host) for part in parts}
     fixed = {name: node.host for name, node in network.nodes.items() if name not in parts}
     others = [host for host in fixed.values() if machine(host) not in leaving]
@@ -343,6 +348,15 @@ def _destinations(network: Network, parts: list[str], to: str | None) -> dict[st
         votes = Counter(host_of[lead] for lead in leads)
         host_of.setdefault(part, max(others, key=votes.__getitem__))
     return {part: host_of[part] for part in parts}
+
+
+def _best_standbys(layout: Layout, network: Network, parts: list[str]) -> dict[str, str]:
+    notices, found = Board(layout, network).notices(), {}
+    load = Counter(node.host for node in network.nodes.values())
+    for part in parts:
+        found[part] = best_standby(network, notices, part, load)
+        load[found[part]] += part in network.nodes
+    return found
 
 
 def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> dict[str, Reading]:

@@ -7,12 +7,15 @@ until the links that were serving serve again. Measured orders carry on by thems
 import argparse
 import os
 import time
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import AbstractContextManager, nullcontext
+from threading import Event, Lock, Thread
 
 from entlink import Client
 from entlink.cli import steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
+from entlink.cli.signals import tidying_on_signals
 from entlink.model.names import link_name
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
@@ -44,21 +47,45 @@ def _restart_all(args: argparse.Namespace) -> str:
         raise CommandError(f"no node runs from {args.dir}: do this on each host")
     count, at_once = len(due), max(len(os.sched_getaffinity(0)) // _CPUS_A_RESTART, 1)
     busy: dict[Future[str], str] = {}
-    with ThreadPoolExecutor(at_once) as threads:
-        while due or busy:
-            for node in list(due):
-                links = (link_name(node, other) for other in busy.values())
-                if len(busy) < at_once and network.links.keys().isdisjoint(links):
-                    due.remove(node)
-                    own = argparse.Namespace(**vars(args) | {"node": node})
-                    busy[threads.submit(_restart, own)] = node
-            for restart in wait(busy, return_when=FIRST_COMPLETED).done:
-                del busy[restart]
-                print(restart.result(), flush=True)
+    interrupt, wishing, failures = Event(), {node: Lock() for node in due}, list[BaseException]()
+
+    def restart(node: str, result: Future[str]) -> None:
+        try:
+            own = argparse.Namespace(**vars(args) | {"node": node})
+            result.set_result(_restart(own, interrupt, wishing[node]))
+        except BaseException as error:
+            result.set_exception(error)
+
+    with tidying_on_signals():
+        try:
+            while busy or (due and not failures):
+                for node in [] if failures else [*due]:
+                    links = (link_name(node, other) for other in busy.values())
+                    if len(busy) < at_once and network.links.keys().isdisjoint(links):
+                        due.remove(node)
+                        busy[result := Future[str]()] = node
+                        Thread(target=restart, args=(node, result), daemon=True).start()
+                for result in wait(busy, return_when=FIRST_COMPLETED).done:
+                    del busy[result]
+                    if failure := result.exception():
+                        failures.append(failure)
+                    else:
+                        print(result.result(), flush=True)
+        finally:
+            interrupt.set()
+            for node in busy.values():  # Each withdraws its wish, and other waits are abandoned.
+                with wishing[node]:
+                    pass
+    if failures:
+        raise failures[0]
     return f"All {count} have restarted."
 
 
-def _restart(args: argparse.Namespace) -> str:
+def _restart(
+    args: argparse.Namespace,
+    interrupt: Event | None = None,
+    wishing: AbstractContextManager[object] | None = None,
+) -> str:
     layout = steering.own_layout(args)
     node = args.node
     with steering.alone(layout, args):
@@ -66,7 +93,10 @@ def _restart(args: argparse.Namespace) -> str:
             raise CommandError(f"{node} does not run on this machine")
         with steering.operator(args) as client:
             already_down, run = _unready_peers(client), client.inspect().run
-    steering.have_it_end(layout, node, StopWish(args.timeout))
+    with wishing or nullcontext():
+        if interrupt and interrupt.is_set():
+            raise KeyboardInterrupt
+        steering.have_it_end(layout, node, StopWish(args.timeout), interrupt)
     steering.await_start(layout, args)
     down = ", ".join(sorted(_await_links(layout, args, already_down)))
     with steering.operator(args) as client:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from functools import partial
+from threading import Event
 
 from msgspec import msgpack
 
@@ -133,18 +134,27 @@ def draining(
         yield clients
 
 
-def have_it_end(layout: Layout, node: str, wish: StopWish) -> bool:
+def have_it_end(layout: Layout, node: str, wish: StopWish, interrupt: Event | None = None) -> bool:
     """Give a running node the wish, and watch. Returns False if it had not begun on that.
 
     An interrupt withdraws the wish. If this process is killed or suspended, the node carries on.
+    No signal reaches a thread, so that is told through `interrupt`.
     """
+
+    def receive(caller: desk.Caller) -> bytes | None:
+        until_s = time.monotonic() + patience_s
+        while not (interrupt and interrupt.is_set()):
+            if (data := caller.receive(POLL_S)) is not None or time.monotonic() > until_s:
+                return data
+        raise KeyboardInterrupt
+
     pid = locks.holder(layout, node)
     if (caller := desk.call(layout, node, Question("leave", wish=wish))) is None:
         return False
     patience_s, has_begun = 2 * wish.timeout_s + _ANSWER_WITHIN_S, False
     with closing(caller), tidying_on_signals():
         try:
-            while data := caller.receive(patience_s):
+            while data := receive(caller):
                 if error := msgpack.decode(data, type=DeskAnswer).error:
                     raise CommandError(error)
                 has_begun = True

@@ -117,6 +117,10 @@ def _set_up(args: argparse.Namespace) -> None:
     announce(layout, changes.use_takeover(layout, plan))
     if not present:
         print("Export to every host, and restart each.")
+    elif present.etcd != plan.settings.etcd:
+        print(
+            "A host that reaches none of etcd's former addresses needs an export for the new ones."
+        )
     if not present or args.standby is not None or args.survive:
         print("Hand out the rewritten credentials, which name the standbys.")
         if shortfall := standbys.shortfall(load_network(layout)):

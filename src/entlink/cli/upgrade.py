@@ -8,19 +8,18 @@ they restart at the same moment. The network must use etcd.
 import argparse
 import secrets
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
 from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import announce
+from entlink.cli.signals import tidying_on_signals
 from entlink.cli.takeover import network_with_takeover
 from entlink.runtime.config import changes
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgrade
-from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import listed
+from entlink.runtime.errors import NetworkError, listed
 
 _OF_0_5_0 = 5
 """The wire version of the earliest release from which running hosts can switch."""
@@ -41,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@tidying_on_signals()
 def run(args: argparse.Namespace) -> int:
     layout = first_layout_of(args)
     board = Board(layout, network_with_takeover(layout))
@@ -49,13 +49,7 @@ def run(args: argparse.Namespace) -> int:
     afterwards = None
     try:
         board.announce(upgrade, lasts_s)
-        before = _await_all(
-            board,
-            hosts,
-            lambda _, report: report.trial is not None and report.trial.id == upgrade.id,
-            args.timeout,
-            "nothing was switched, as there is no answer from",
-        )
+        before = _await_trials(board, hosts, upgrade, args.timeout)
         release = _agreed_release(before)
         print(f"{release} is installed on {numbers.counted(host=len(hosts))}.", flush=True)
         if args.dry_run:
@@ -63,20 +57,19 @@ def run(args: argparse.Namespace) -> int:
         began_s = time.monotonic()
         afterwards = Upgrade(upgrade.id, switches=True)  # Once one host may have heard, all must.
         board.announce(afterwards, lasts_s)
-        _await_all(
-            board,
-            hosts,
-            lambda host, report: report.run != before[host].run,
-            args.timeout,
-            "these hosts have not restarted:",
-        )
+        _await_restarts(board, before, args.timeout)
     finally:
-        with suppress(EtcdDown):
-            board.announce(afterwards, _STARTING_S)
+        with suppress(NetworkError):
+            if afterwards:
+                board.announce(afterwards, _STARTING_S)
+            else:
+                board.withdraw(upgrade)
     print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
     if not load_network(layout).recorders:
         changes.add_recorders(layout)
         announce(layout, [])
+    else:  # An earlier run may have saved their version, and failed to send it.
+        changes.follow_addresses(layout)
     return 0
 
 
@@ -88,6 +81,8 @@ def _running_hosts(board: Board, args: argparse.Namespace) -> set[str]:
         raise CommandError("no host is running")
     if (down := sorted(hosts - leased)) and not args.force:
         raise CommandError(f"these hosts are down: {', '.join(down)}. Start them, or add --force")
+    if args.dry_run and notices.upgrade and not notices.upgrade.switches:
+        raise CommandError("another `entlink upgrade` is trying the hosts: wait until it has ended")
     if old := sorted(host for host, at in notices.wire_versions.items() if at < _OF_0_5_0):
         raise CommandError(
             f"these hosts run a release before 0.5.0, which cannot switch to this one: "
@@ -96,22 +91,30 @@ def _running_hosts(board: Board, args: argparse.Namespace) -> set[str]:
     return hosts & leased
 
 
-def _await_all(
-    board: Board,
-    hosts: set[str],
-    is_done: Callable[[str, HostReport], bool],
-    timeout_s: float,
-    complaint: str,
+def _await_trials(
+    board: Board, hosts: set[str], upgrade: Upgrade, timeout_s: float
 ) -> dict[str, HostReport]:
-    done: dict[str, HostReport] = {}
+    """All must show it at once, since a warden that restarts forgets its trial."""
+    tried: dict[str, HostReport] = {}
 
     def late() -> list[str]:
-        reports = board.notices().reports
-        done.update({h: reports[h] for h in hosts & reports.keys() if is_done(h, reports[h])})
-        return sorted(hosts - done.keys())
+        nonlocal tried
+        if (notices := board.notices()).upgrade not in (upgrade, None):
+            raise CommandError("nothing was switched, as another `entlink upgrade` has begun")
+        own = ((host, notices.reports[host]) for host in hosts & notices.reports.keys())
+        tried = {host: at for host, at in own if at.trial and at.trial.id == upgrade.id}
+        return sorted(hosts - tried.keys())
 
-    steering.wait_for(late, timeout_s, complaint)
-    return done
+    steering.wait_for(late, timeout_s, "nothing was switched, as there is no answer from")
+    return tried
+
+
+def _await_restarts(board: Board, before: dict[str, HostReport], timeout_s: float) -> None:
+    def late() -> list[str]:
+        reports = board.notices().reports
+        return sorted(host for host, at in before.items() if reports.get(host, at).run == at.run)
+
+    steering.wait_for(late, timeout_s, "these hosts have not restarted:")
 
 
 def _agreed_release(reports: dict[str, HostReport]) -> str:

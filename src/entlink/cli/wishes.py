@@ -3,7 +3,7 @@
 import os
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ _POLL_S = 0.1
 def wishes_for(
     network: Network,
     notices: Notices,
-    parts: Iterable[str],
+    parts: Mapping[str, str],
     drained: Collection[str],
     timeout_s: float,
     *,
@@ -44,6 +44,7 @@ def wishes_for(
             )
         relied_on = {**stayers} if own.keys() & network.recorders.keys() else {}
         wish = Move(os.urandom(8).hex(), host, own, nodes, timeout_s, is_forced, stayers=relied_on)
+        wish = replace(wish, to={n: parts[n] for n in own if parts[n] != places[n].standby})
         earlier = (at for at in notices.moves.values() if _terms_of(at) == _terms_of(wish))
         wishes.append(next(earlier, wish))
     return wishes

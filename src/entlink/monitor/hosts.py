@@ -101,7 +101,9 @@ def views(network: Network, notices: Notices) -> list[HostView]:
     held, left_behind = network.parts_by_holder(), notices.left_behind
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
-        needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
+        needs_secrets = host in notices.shut_out
+        if report:
+            needs_secrets = (report.secrets, report.etcd_tag) != (entry.secrets, network.etcd_tag)
         wards = [name for name in held[host] if parts[name].host != host]
         follows = state == "up" and report and not report.trouble  # It may lag for a moment.
         judged = report if follows else current.get(host)

@@ -90,6 +90,8 @@ class TakeoverPlan(NamedTuple):
             (layout.etcd_user, self.user_file),
         )
         contents = {target: files.read_bytes(source) for target, source in given if source}
+        if any(not exists(at) or files.read_bytes(at) != new for at, new in contents.items()):
+            contents[layout.etcd_tag] = os.urandom(8).hex().encode()
         if not exists(layout.hosts_key):
             contents[layout.hosts_key] = os.urandom(SECRET_BYTES).hex().encode()
         files.write_all(contents, files.PRIVATE)

@@ -79,6 +79,7 @@ class HostReport(Struct, omit_defaults=True):
     """It is new at each start of the host's supervisor."""
     secrets: str = ""
     """The fingerprint of the secrets that it has."""
+    etcd_tag: str = ""
     lacks: list[str] = []
     """The parts, its own or its wards, for which it lacks a secret that its version names."""
     awaits: dict[str, int] = {}
@@ -322,9 +323,34 @@ class Board:
         resting = self._notice(f"resting/{host}", True, self._etcd.grant(for_s))
         self._etcd.change([resting, self._notice(f"leases/{host}", None)], {})
 
-    def announce(self, upgrade: Upgrade | None, for_s: int = 0) -> None:
-        lease = self._etcd.grant(for_s) if upgrade else 0
-        self._etcd.change([self._notice("upgrade", upgrade, lease)], {})
+    def announce(self, upgrade: Upgrade, for_s: int) -> None:
+        """A host knows only its last trial, so it switches only if no other notice came between.
+
+        New trials displace those of another command, but not a switch that a host has yet to make.
+        """
+        while True:
+            standing, as_is = self._upgrade()
+            if upgrade.switches and (standing is None or standing.id != upgrade.id):
+                raise NetworkError("nothing was switched, as another `entlink upgrade` has begun")
+            if standing and standing.switches and not upgrade.switches:
+                trials = ((host, at.trial) for host, at in self.notices().reports.items())
+                if due := sorted(host for host, at in trials if at and at.id == standing.id):
+                    raise NetworkError(f"another `entlink upgrade` is switching {', '.join(due)}")
+            notice = self._notice("upgrade", upgrade, self._etcd.grant(for_s))
+            if self._etcd.change([notice], as_is):
+                return
+
+    def withdraw(self, upgrade: Upgrade) -> None:
+        standing, as_is = self._upgrade()
+        if standing == upgrade:
+            self._etcd.change([self._notice("upgrade", None)], as_is)
+
+    def _upgrade(self) -> tuple[Upgrade | None, dict[str, bytes | None]]:
+        """The notice, and the condition that it is unchanged."""
+        sealed = self._etcd.get(key := f"{self._prefix}notices/upgrade")
+        with suppress(NetworkError, msgspec.DecodeError):
+            return self._decode("upgrade", sealed or b"", Upgrade), {key: sealed}
+        return None, {key: sealed}
 
     def _version_at(self, name: str, former_name: str) -> Version | None:
         """A version that only a retired key has signed counts as lost, and so does its head."""

@@ -326,7 +326,7 @@ def move_parts(
         have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network, hosts)}
         earlier = incarnations.present_stays(network, hosts.keys() & have_run)
         for part, host in hosts.items():
-            if host == network.parts[part].standby:
+            if host in network.parts[part].standbys:
                 to_standbys[part] = host
             else:
                 topology.move(network, part, host)

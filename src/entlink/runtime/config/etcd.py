@@ -10,7 +10,10 @@ import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
+from random import SystemRandom
+from threading import Lock, Thread
 from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
@@ -46,10 +49,33 @@ _ASKS_FOR_LOGIN = "user name is empty", "invalid auth token", "auth store is old
 
 _failed_at_s: dict[str, float] = {}
 """By URL, when each member last failed any client of this process."""
-_tokens: dict[tuple[str, ...], tuple[str, float]] = {}
-"""By URL, user and password, with when each last worked. A login takes etcd a tenth of a second."""
 _TOKEN_FAILS_FOR_S = 3.0
-"""A token is given up after this, since a restored etcd never answers one from its future."""
+"""A token is doubted after this, since a restored etcd never answers one from its future."""
+_SHOW_TOKEN_EVERY_S = 100
+"""A member forgets a token that it has not been shown for five minutes."""
+_LOGIN_WITHIN_S = 10.0
+"""A login takes etcd a tenth of a second of CPU time, and all hosts may need one at once."""
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.5, 8.0
+
+
+@dataclass
+class _Token:
+    value: str
+    worked_at_s: float
+    shown_at_s: float
+
+
+class _FailedLogin(NamedTuple):
+    error: Exception
+    pause_s: float
+    until_s: float
+
+
+_tokens: dict[tuple[str, ...], _Token] = {}
+"""By user, password and the URLs of all members, each of which takes the token."""
+_failed_logins: dict[tuple[str, ...], _FailedLogin] = {}
+"""By user, password and the URL of one member."""
+_logging_in = Lock()
 
 
 class EtcdDown(NetworkError):
@@ -78,7 +104,7 @@ class _Seen(NamedTuple):
 class Etcd:
     def __init__(self, layout: Layout, urls: Iterable[str], timeout_s: float) -> None:
         self._members = [(url, _client(layout, url, timeout_s)) for url in urls]
-        self._user_file = layout.etcd_user
+        self._layout = layout
         self._seen: dict[str, _Seen] = {}
 
     def get(self, key: str) -> bytes | None:
@@ -209,25 +235,76 @@ class Etcd:
         """It logs in only when etcd asks, so the user can be given before etcd has any."""
         from etcd3gw.exceptions import Etcd3Exception
 
-        if not exists(self._user_file):
-            return request(client)
-        headers, user = client.session.headers, read_user(self._user_file)
-        token, worked_at_s = _tokens.get(key := (url, *user.values()), (None, 0.0))
-        headers.pop("Authorization", None)
-        if token and _failed_at_s.get(url, 0) < worked_at_s + _TOKEN_FAILS_FOR_S:
-            headers["Authorization"] = token
-        try:
+        def send(token: _Token | None) -> T:
+            client.session.headers.pop("Authorization", None)
+            client.session.headers.update({"Authorization": token.value} if token else {})
             answer = request(client)
-            if token and _tokens[key][0] == headers.get("Authorization"):
-                _tokens[key] = token, time.monotonic()
+            if token:
+                token.worked_at_s = time.monotonic()
+                self._keep_known(token, url)
             return answer
+
+        if not exists(self._layout.etcd_user):
+            return request(client)
+        user = read_user(self._layout.etcd_user)
+        token = _tokens.get(key := (*user.values(), *sorted(at for at, _ in self._members)))
+        is_doubted = token and _failed_at_s.get(url, 0) >= token.worked_at_s + _TOKEN_FAILS_FOR_S
+        try:
+            return send(None if is_doubted else token)
         except Etcd3Exception as error:
             if not any(words in _words_of(error) for words in _ASKS_FOR_LOGIN):
                 raise
-        headers.pop("Authorization", None)
-        token = client.post(client.get_url("/auth/authenticate"), json=user)["token"]
-        headers["Authorization"], _tokens[key] = token, (token, time.monotonic())
-        return request(client)
+        if is_doubted:  # The member answers again, so a further silence is due to the token.
+            with suppress(Etcd3Exception, OSError):
+                return send(token)
+        if not _logging_in.acquire(timeout=_LOGIN_WITHIN_S):
+            raise TimeoutError("a login has had no answer")
+        try:
+            if _tokens.get(key) in (token, None):
+                _tokens.pop(key, None)
+                _tokens[key] = self._log_in(url, user)
+            token = _tokens[key]
+        finally:
+            _logging_in.release()
+        return send(token)
+
+    def _log_in(self, url: str, user: dict[str, str]) -> _Token:
+        """etcd works on a login that was given up, so a failure is followed by a growing pause."""
+        failed = _failed_logins.pop(key := (*user.values(), url), None)
+        if failed and time.monotonic() < failed.until_s:
+            _failed_logins[key] = failed
+            raise failed.error.with_traceback(None)
+        client = _client(self._layout, url, _LOGIN_WITHIN_S)
+        try:
+            with client.session:
+                value = client.post(client.get_url("/auth/authenticate"), json=user)["token"]
+        except Exception as error:
+            pause_s = min(2 * failed.pause_s, _LONGEST_PAUSE_S) if failed else _FIRST_PAUSE_S
+            until_s = time.monotonic() + pause_s * SystemRandom().uniform(0.5, 1)
+            _failed_logins[key] = _FailedLogin(error, pause_s, until_s)
+            raise
+        return _Token(value, now_s := time.monotonic(), now_s)
+
+    def _keep_known(self, token: _Token, url: str) -> None:
+        """Show it to the other members now and then, so that the loss of one needs no login."""
+
+        def show() -> None:
+            for other in (at for at, _ in self._members if at != url):
+                client = _client(self._layout, other, _LOGIN_WITHIN_S)
+                client.session.headers["Authorization"] = token.value
+                with suppress(Exception), client.session:  # The next request there will tell.
+                    client.get("/entlink/")
+
+        if token.worked_at_s > token.shown_at_s + _SHOW_TOKEN_EVERY_S:
+            token.shown_at_s = token.worked_at_s
+            with suppress(RuntimeError):  # No thread can be started now.
+                Thread(target=show, daemon=True).start()
+
+
+def read_tag(layout: Layout) -> str:
+    """It names the folder's certificates and user for etcd, and gives nothing of them away."""
+    path = layout.etcd_tag
+    return files.read_bytes(path).decode(errors="replace") if exists(path) else ""
 
 
 def read_user(path: Path) -> dict[str, str]:

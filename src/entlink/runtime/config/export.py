@@ -98,6 +98,7 @@ def _export_secrets(
     layout: Layout, network: Network, host: str, parts: list[str], target: Layout
 ) -> None:
     common = layout.generations, layout.hosts_key, layout.etcd_user, *layout.etcd_tls_files
+    common += (layout.etcd_tag,)
     private, directory = [*filter(exists, common)], target.directory
     if any(network.recorders[name].database for name in network.recorders.keys() & parts):
         private.append(layout.database_url)

@@ -109,6 +109,15 @@ class Layout:
         """It has `NAME:PASSWORD`, if etcd asks for them."""
         return self.directory / "takeover" / "etcd-user"
 
+    @property
+    def etcd_tag(self) -> Path:
+        """A random word that is new whenever one of the files for etcd is."""
+        return self.directory / "takeover" / "etcd-tag"
+
+    @property
+    def seen_wishes(self) -> Path:
+        return self.directory / "takeover" / "wishes.json"
+
     def secrets(self, part: str) -> Path:
         return self.directory.joinpath(f"secrets/{part}.json")
 

@@ -8,6 +8,7 @@ that etcd has held up.
 from msgspec import Struct
 
 from entlink.runtime.config.network import Arrival, Network
+from entlink.runtime.errors import NetworkError
 
 WITHDRAWN = "the wish was withdrawn"
 _KEPT_FOR_S, _LONGEST_S = 600, 86_400
@@ -36,11 +37,21 @@ class Move(Struct, frozen=True, omit_defaults=True):
     """What force has left behind."""
     stayers: dict[str, int] = {}
     """These recorders have the bills of one that moves, so they must keep these incarnations."""
+    to: dict[str, str] = {}
+    """The standby of each part that is not to go to its first."""
 
     @property
     def lasts_s(self) -> int:
         """etcd forgets it then, so that a host which returns much later moves nothing."""
         return int(min(_KEPT_FOR_S + _WAITS * self.timeout_s * (not self.is_over), _LONGEST_S))
+
+    def destinations(self, network: Network) -> dict[str, str]:
+        parts = network.parts
+        hosts = {name: self.to.get(name, parts[name].standby) for name in self.parts}
+        for name, host in hosts.items():
+            if host not in parts[name].standbys:
+                raise NetworkError(f"{host} is no longer a standby of {name}")
+        return hosts
 
     def departed(self, network: Network) -> list[str]:
         """The parts that have left, by this wish or otherwise."""

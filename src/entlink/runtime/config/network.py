@@ -219,6 +219,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     takeover: Takeover | None = None
     """The remaining fields are used only with this."""
     hosts: dict[str, HostEntry] = {}  # noqa: RUF012
+    etcd_tag: str = ""
+    """That of the certificates and the user with which each host should reach etcd."""
     survive: Count = 0
     """How many standbys `takeover setup` gives each part, once there are enough hosts."""
     arrivals: dict[str, Arrival] = {}  # noqa: RUF012

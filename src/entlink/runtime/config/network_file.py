@@ -32,7 +32,7 @@ _SUCCESSORS = {"share": "entlink"}
 """Of the policies that an earlier release may have written, and that are gone."""
 _LEFT_OUT_IF_EMPTY = (
     *("devices", "processors", "recorders", "id", "removals", "drains", "incarnations"),
-    *("retired_keys", "secret_marks", "sealed_secrets", "limits", "survive"),
+    *("retired_keys", "secret_marks", "sealed_secrets", "limits", "survive", "etcd_tag"),
 )
 _lately_parsed: deque[tuple[bytes, Network]] = deque(maxlen=2)
 

@@ -22,7 +22,7 @@ from entlink.runtime.config import (
     versions,
 )
 from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Notices, Version
-from entlink.runtime.config.etcd import EtcdDown, EtcdRefused
+from entlink.runtime.config.etcd import EtcdDown, EtcdRefused, read_tag
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.memory import check_fits
 from entlink.runtime.config.network import Arrival, Network, Revision, check_network
@@ -224,6 +224,7 @@ def _successor(
         incarnations.note_founders(network, latest)
         _date_secrets(network, latest, parts)
     standbys.settle(network)
+    network.etcd_tag = read_tag(layout)
     if places != _places(network) or hosts != [*network.hosts]:
         check_network(network)
         save_network(layout, network)

@@ -7,6 +7,7 @@ ends when its owner does, and the kernel ends its children when it does.
 import importlib
 import logging
 import signal
+from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection
 
@@ -20,6 +21,7 @@ from entlink.runtime.parts.control import STOP_GRACE_S, WardenOptions
 from entlink.runtime.parts.desk import Desk, DeskAnswer
 from entlink.runtime.supervision.fleet import Fleet
 from entlink.runtime.supervision.wardship import Wardship, layout_for
+from entlink.system.paths import exists
 
 PRELOADED = (
     "entlink.runtime.workers.start",
@@ -29,7 +31,8 @@ PRELOADED = (
     "entlink.simulator.driver",
     "encodings.idna",
 )
-"""With what they would load on first use."""
+"""With what they would load on first use, when the files may be those of another release."""
+DATABASE_DRIVER = "entlink.records.postgres"
 REHEARSAL = "entlink.lab.virtual.rehearsal"
 """Named and not imported, as it lies above the runtime. journal/native.md has what it gains."""
 REHEARSES_FOR_PARTS = 16
@@ -52,6 +55,9 @@ class Launcher:
         locks.claim(layout, locks.supervisor_name(host))
         self._desk = Desk(self._loop, layout, locks.supervisor_name(host), self._answer_command)
         options.schedule_file.unlink(missing_ok=True)
+        if exists(layout.database_url):
+            with suppress(ImportError):  # Its recorder names what is missing.
+                importlib.import_module(DATABASE_DRIVER)
         self._fleet = Fleet(self._loop, layout, host, options, pin=pin, cpu_share=cpu_share)
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.

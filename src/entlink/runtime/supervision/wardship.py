@@ -37,6 +37,10 @@ class Wardship:
         self.held_parts = versions.newest(layout).network.parts_held_by(options.host)
         self._loop, self._layout, self._options = loop, layout, options
         self._pid = self._ended = self._start_at = 0
+        # Now, as a later release may be installed by the time that a warden has to start again.
+        from entlink.runtime.takeover.warden import run_warden
+
+        self._run_warden = run_warden
         self.tend()
 
     def tend(self) -> int:
@@ -63,10 +67,8 @@ class Wardship:
 
     def _become(self) -> None:
         linux.close_files_except(-1)
-        from entlink.runtime.takeover.warden import run_warden  # No part pays for this.
-
         try:
-            run_warden(self._layout, self._options)
+            self._run_warden(self._layout, self._options)
         except (NetworkError, OSError) as error:
             log.critical("cannot go on: %s", error)
             raise

@@ -6,11 +6,14 @@ from contextlib import suppress
 from pathlib import Path
 from threading import Lock
 
+from msgspec.structs import replace
+
 from entlink.runtime.config import files, first_secrets, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
-from entlink.runtime.config.network import Arrival
+from entlink.runtime.config.network import Arrival, Network, Takeover
+from entlink.runtime.config.network_file import parse_network
 from entlink.runtime.config.vault import readable_keyrings, save_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
@@ -31,6 +34,7 @@ class Custody:
         self.lacks: list[str] = []
         self.awaits: dict[str, int] = {}
         self._file_stamp = -1
+        self._exported: Network | None = None
         self._has_news = self._is_in_doubt = False
         self._noting = Lock()
         self._secrets_stamps: dict[Path, int] = {}
@@ -62,7 +66,7 @@ class Custody:
             if not self._is_in_doubt:
                 recall.remember(self._layout, version.network, self._host)
             self._memory.write({"": version.data})
-            self.version = version
+            self.version, self._exported = version, None
         self._signal_supervisor(control.NEW_VERSION)
         self._check_secrets()
         log.info("has version %d", version.revision.number)
@@ -88,8 +92,30 @@ class Custody:
             log.info("has its new secrets")
             self._has_news = False
             self._signal_supervisor(control.NEW_VERSION)
-        if self.is_confirmed and files.stamp(self._layout.network_file) != self._file_stamp:
-            self._save(self.version)
+        if (stamp := files.stamp(self._layout.network_file)) != self._file_stamp:
+            self._file_stamp, self._exported = stamp, self._export_with_other_etcd()
+            if self.is_confirmed and not self._exported:
+                self._file_stamp = -1  # A failure is tried again.
+                self._save(self.version)
+
+    @property
+    def way_to_etcd(self) -> Takeover:
+        """Only an export can name etcd's new addresses, if none of the former ones is left."""
+        settings = self.version.network.takeover
+        assert settings is not None
+        later = self._exported.takeover.etcd if self._exported and self._exported.takeover else ()
+        return replace(settings, etcd=tuple(dict.fromkeys((*later, *settings.etcd))))
+
+    def _export_with_other_etcd(self) -> Network | None:
+        """It stays in the folder until etcd has brought a version, so a restart finds it too."""
+        own = self.version.network
+        with suppress(NetworkError):
+            path = self._layout.network_file
+            found = parse_network(files.read_bytes(path), path)
+            is_later = found.id == own.id and found.revision.number > own.revision.number
+            if is_later and found.takeover != own.takeover:
+                return found
+        return None
 
     def holds(self) -> dict[str, tuple[Hold, ...]]:
         layout, nodes = self._layout, self.version.network.nodes

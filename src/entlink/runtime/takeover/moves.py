@@ -30,6 +30,7 @@ from entlink.runtime.parts.desk import Question
 from entlink.runtime.takeover import local_nodes, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.errands import Errand
+from entlink.runtime.takeover.past_wishes import PastWishes
 from entlink.wire.client_messages import Report
 
 PATIENCE_S = 5.0
@@ -46,6 +47,7 @@ class Moves:
         self._claim = os.urandom(8).hex()
         self._threads: dict[str, Thread] = {}
         self._open: set[str] = set()
+        self._past = PastWishes(layout)
         self._writing, self._returning = Lock(), Errand(_RETRY_S)
         self._has_heritage = custody.is_confirmed
         """Whether an earlier warden of this supervisor may have left nodes stopped."""
@@ -53,7 +55,12 @@ class Moves:
     def tend(self, board: Board, notices: Notices) -> bool:
         """Claim this host's wishes. Returns whether it has, as the notices are then out of date."""
         own = [at for at in notices.moves.values() if at.host == self._host and not at.is_over]
-        self._open = {wish.id for wish in own}
+        self._open = self._past.sift({wish.id for wish in own if not wish.is_return})
+        if revived := [at for at in own if not (at.is_return or at.id in self._open)]:
+            log.warning("withdraws a wish that had ended, as etcd has gone back")
+            for wish in revived:
+                board.withdraw_move(wish)
+            return True
         if unclaimed := [wish for wish in own if wish.claim != self._claim]:
             for wish in unclaimed:
                 claimed = replace(wish, claim=self._claim, may_be_written=bool(wish.claim))
@@ -185,7 +192,9 @@ class Moves:
         """Another version may come first. It is in the way only if it concerns these parts."""
         board, network = self._new_board(), checked
         while True:
-            after = rules.after_move(network, [*wish.parts], self._custody.holds())
+            after = rules.after_move(
+                network, [*wish.parts], self._custody.holds(), wish.destinations(network)
+            )
             if board.append(Version.of(after), network.revision, wished=wish):
                 log.info("has moved %s", " ".join(wish.parts))
                 return
@@ -245,8 +254,7 @@ def _latest(board: Board) -> Network:
 
 
 def _unfit_standbys(wish: Move, network: Network, notices: Notices) -> list[str]:
-    reports, parts = rules.current_reports(network, notices), network.parts
-    standbys = {part: parts[part].standby for part in wish.parts}
+    reports, standbys = rules.current_reports(network, notices), wish.destinations(network)
     unfit = (
         (at, rules.unfitness(network, notices, reports.get(at), [n])) for n, at in standbys.items()
     )

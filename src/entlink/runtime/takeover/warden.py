@@ -11,10 +11,12 @@ import time
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from entlink.runtime.config import application_ids
 from entlink.runtime.config.addresses import LOOPBACK, Endpoint
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Notices, Version
-from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.etcd import EtcdDown, read_tag
 from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
@@ -77,7 +79,7 @@ class Warden:
         self._revocations, self._reloads = Revocations(layout, host, reload_nodes), Reloads(layout)
         self._probes = Probes(own, keys, self._cuts.hides, self._wake, self._revocations.hear)
         self._probes.aim(self._network)  # It answers before etcd's slow library is loaded.
-        self._board = self._new_board()
+        self._etcd_tag, self._board = read_tag(layout), self._new_board()
         self._witnesses = Witnesses(layout, host, self._wake)
         self._returns = Returns(layout, host)
         self._moves = Moves(layout, host, self._custody)
@@ -103,6 +105,7 @@ class Warden:
             self._room.try_if_due(self._custody.version)
             self._follow_keys()
             self._custody.tend()
+            self._follow_way_to_etcd()
             self._consult_etcd()
         except (NetworkError, OSError) as error:
             trouble = str(error)
@@ -197,13 +200,19 @@ class Warden:
     def _adopt(self, version: Version) -> None:
         self._custody.adopt(version)
         self._probes.aim(version.network)
-        if version.network.takeover != self._board.settings:
+        self._follow_way_to_etcd()
+
+    def _follow_way_to_etcd(self) -> None:
+        """New connections then use the addresses and the files that an export has brought."""
+        tag = read_tag(self._layout)
+        if (self._custody.way_to_etcd, tag) != (self._board.settings, self._etcd_tag):
             self._board, self._lease.board, self._lease.id = self._new_board(), self._new_board(), 0
+            self._etcd_tag = tag
 
     def _new_board(self) -> Board:
         """A member that hangs must leave the time to renew the lease at another."""
-        assert self._network.takeover is not None
-        return Board(self._layout, self._network, min(self._network.takeover.lease_s / 3, 3))
+        network = replace(self._network, takeover=(settings := self._custody.way_to_etcd))
+        return Board(self._layout, network, min(settings.lease_s / 3, 3))
 
     # This host
 
@@ -225,6 +234,7 @@ class Warden:
             release=self._options.release,
             run=self._options.run,
             secrets=custody.secrets,
+            etcd_tag=self._etcd_tag,
             lacks=custody.lacks,
             awaits=custody.awaits,
             wire_version=header.VERSION,
