@@ -25,7 +25,7 @@ def test_no_node_moves_to_a_standby_that_etcd_shows_lost(site):
     await_link(site.first, "b", "c")
     site.kill(SPARE)
     site.lapse(SPARE)
-    assert command(site.first, "move", "c") == 2
+    assert command(site.first, "move", "c", "--to", SPARE) == 2
 
 
 @pytest.mark.parametrize("is_unreported", [False, True])

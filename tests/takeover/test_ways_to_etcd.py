@@ -20,7 +20,7 @@ def needy_hosts(site, capsys):
 def test_hosts_that_lack_new_files_for_etcd_are_named_until_their_export(site, tmp_path, capsys):
     (user := tmp_path / "user").write_text("entlink:secret")
     said = site.said(capsys, "takeover", "setup", "--etcd-user", user, status=0)
-    assert f"export to them: {A}" in said and needy_hosts(site, capsys) == {A, B, C, SPARE}
+    assert "Export to every host" in said and needy_hosts(site, capsys) == {A, B, C, SPARE}
     site.export(A, B, C)
     eventually(lambda: needy_hosts(site, capsys) == {SPARE})
     site.said(capsys, "takeover", "setup", "--etcd-user", user, status=0)

@@ -107,14 +107,19 @@ def run(args: argparse.Namespace) -> int:
 
 def _set_up(args: argparse.Namespace) -> None:
     layout = first_layout_of(args)
-    present = load_network(layout).takeover
+    present = (before := load_network(layout)).takeover
     if (plan := plan_of(args, present)) is None:
         raise CommandError("name etcd's members with --etcd")
     if present and args.standby is not None:
         keep_ways_back(layout, lambda _name, _node: ())
     elif present and args.survive:
         keep_ways_back(layout, lambda _name, node: node.standbys[: args.survive])
-    announce(layout, changes.use_takeover(layout, plan))
+    changed = changes.use_takeover(layout, plan)
+    if present and load_network(layout).etcd_tag != before.etcd_tag:
+        print("Export to every host, as each needs the new files for etcd.")
+        if args.standby is None and not (args.survive or args.capacity):
+            return  # Until then, they may be unable to hear of this version.
+    announce(layout, changed)
     if not present:
         print("Export to every host, and restart each.")
     elif present.etcd != plan.settings.etcd:
