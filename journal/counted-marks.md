@@ -15,7 +15,12 @@ an emptied end. Thirteen such cases were reproduced on real processes. They shar
 Such a *series* is a range of stamps, so a store counts its rows in that range. Rows that came after the mark cannot stand in for missing ones, and the tables need no new column.
 
 A count of orders misses two things. A row that came only as open, and that its link no longer lists, does not count, since it lacks its end. And a filed order can still get a verdict, so the counts list those few orders with how far on each is.
-Refusals have no rows, so each end counts its own by hour and process. Service levels therefore need a mark from each end at which the orders can have been placed, where a bill needs one from either.
+Refusals have no rows, so each end counts its own by hour and process, and tells its peer with each mark. Service levels therefore need a mark from each end at which the orders can have been placed, where a bill needs one from either.
+
+The highest number can also count too many. The seed search found three cases in 400 in which a lone end had restored a ticket, while its peer had the original. The merge keeps one record, and the hour stayed `incomplete`.
+So the counts also list the orders that gave way to another record of their request.
+
+A record first named its series by a whole stamp. Those nine bytes raised the orders that reach a full hub only to be refused from 1.38 to 1.53 for each one admitted, in one seed of eight, and changed two more. With a small offset, all eight are as before.
 
 An end passes its counts to its peer in each catch-up. So an emptied end can say what a store must have, although it has none of those orders. That removed two needless gaps, which came from ends that doubted all time before their catch-up.
 
@@ -41,4 +46,4 @@ Sparing an hour until it is whole would let a long backlog outgrow any bound. So
 The second model in [`records_model.py`](records_model.py) has a link, two stores, pruning and counts. In 2,000 runs it finds no fault, and without any one of its six rules it finds one in 212 to 1,070.
 `tests/records/test_proof.py` plays such faults against the shipped code, on SQLite and PostgreSQL, and fails if the counts are ignored.
 
-An order costs about 130 more bytecodes of 30,000, and its record and row about 11 bytes. A question counts the rows of each hour whose sums are not yet stored. The dashboard now asks the nodes too, once for each reading of the service levels.
+An order costs about 130 more bytecodes of 30,000, its record about 5 bytes, and its row about 11. A question counts the rows of each hour whose sums are not yet stored. The dashboard now asks the nodes too, once for each reading of the service levels.

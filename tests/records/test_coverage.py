@@ -280,3 +280,19 @@ def test_a_link_of_the_network_that_the_store_has_never_heard_leaves_the_levels_
     proof = {"a:b": 0, "a:b/a": 0, "a:b/b": 0}
     for more, state in ({}, "complete"), ({"a:c": NEVER}, "unavailable"):
         assert host.ask(queries.GetLevels(), proof | more).levels[0].state == state
+
+
+@pytest.mark.parametrize("max_bytes", [None, 1])
+@pytest.mark.parametrize("has_both", [False, True])
+def test_an_order_that_gave_way_to_its_request_s_other_record_needs_no_row(
+    open_host, new_place, max_bytes, has_both
+):
+    host = open_host(new_place(), max_bytes, START_S + 5400)
+    first, spare, third, last = orders = numbered(map(order, range(1, 5)))
+    mark = span(START_MS, host.now_s * 1000, of=orders)
+    mark.counts.replaced[spare.opened] = HOUR, spare.series, spare.ordinal
+    host.send(first, last, *[spare] * has_both, spans=[mark])
+    for state in "incomplete", "complete":
+        host.keep_house()
+        assert host.coverage().state == state
+        host.send(third)

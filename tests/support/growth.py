@@ -12,7 +12,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.link.history import untold
 from entlink.link.lead import track_record
-from entlink.link.usage import totals
+from entlink.link.usage import counting, totals
 from entlink.model.orders import Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
@@ -42,6 +42,7 @@ LOWERED_LIMITS = {
     "entlink.link.history.untold.MAX_FOR_ONE_CLIENT": 4,
     "entlink.link.history.untold.MAX_UNTOLD": 4,
     "entlink.link.lead.track_record._REMEMBERED": 4,
+    "entlink.link.usage.counting.MAX_ENTRIES": 4,
     "entlink.link.usage.totals.MAX_TOTALS": 8,
     "entlink.node.service.tally._MAX_KINDS": 8,
     "entlink.policy.shapes._REMEMBERED": 4,
@@ -62,6 +63,8 @@ def caps():
     orders = book.MAX_FINISHED + book.MAX_VOIDABLE
     owed = len(APPS) * (untold.MAX_UNTOLD + 1)  # clients: each is owed an order at least
     return {
+        "Counts.refused": counting.MAX_ENTRIES,
+        "Counts.series": counting.MAX_ENTRIES,
         "Device._operations": device.MAX_OPERATIONS,
         "HeardFailures._heard": failures.MAX_FAILURES,
         "Lags._apps": len(APPS),

@@ -71,7 +71,7 @@ def numbered(records):
 
 def span(since_ms, until_ms, *, link="a:b", lost=False, open=(), is_removed=False, of=()):
     """It counts the `numbered` records that it is `of`."""
-    stamps, counts = [record.opened for record in open], Counting().of_orders(of)
+    stamps, counts = [record.opened for record in open], Counting().with_open(of)
     rest = {"presumed_ms": 0, "refusals_ms": until_ms, "counts": counts}
     return Span(link, since_ms, until_ms, since_ms * lost, stamps, is_removed, **rest)
 

@@ -1,17 +1,23 @@
 """Usage claims as much as the nodes can prove, and no more."""
 
 import pytest
+from msgspec.structs import replace
 
-from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.bills import bill, proof_of
+from entlink.lab.virtual.search.sweep import case_of
+from entlink.lab.virtual.search.trial import run_case
+from entlink.link.usage import counting
 from entlink.wire.queries import GetLevels
+from entlink.wire.usage import HOUR_NS
 from tests.support.bills import (
     agreed,
     fulfil,
     recorded_cluster,
+    step_clocks,
     total,
 )
 from tests.support.tickets import PEER, place, with_a_book
-from tests.support.virtual import key, run_to_end
+from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.virtual.test_archive_copy import filed
 
 
@@ -129,3 +135,41 @@ def test_a_ticket_that_meets_a_silent_peer_counts_once_in_the_service_levels(nod
     bill(cluster)
     (level,) = cluster.recorders[0].ask(GetLevels()).levels
     assert (level.asked, level.fulfilled, level.failed + level.refused) == (3, 2, 1)
+
+
+@pytest.mark.parametrize("seed", [1268, 1371, 1387])
+def test_a_ticket_that_a_lone_end_has_restored_leaves_no_gap(seed):
+    assert run_case(case_of(seed, "lanes", False)).failures == []
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_refusals_that_a_lost_disk_took_leave_the_levels_incomplete(node, peer):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    agreed(cluster)
+    cluster.recorders[0].kill()
+    cluster.app(node).order(peer, replace(ONE_PAIR, min_fidelity=0.999))
+    cluster.run(70)
+    cluster.inject("wipe", node, for_s=0.1)
+    cluster.run(1)
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    agreed(cluster)
+    (level,) = cluster.recorders[0].ask(GetLevels(), proof_of(cluster)).levels
+    assert (level.refused, level.state) == (0, "incomplete")
+
+
+@pytest.mark.parametrize(("hours", "state"), [(3, "complete"), (6, "incomplete")])
+def test_hours_whose_counts_the_ends_have_dropped_are_not_complete(monkeypatch, hours, state):
+    monkeypatch.setattr(counting, "MAX_ENTRIES", 4)
+    cluster = recorded_cluster()
+    agreed(cluster)
+    cluster.recorders[0].kill()
+    for _ in range(hours):
+        fulfil(cluster)
+        step_clocks(cluster, HOUR_NS)
+        cluster.run(7)
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    rows = agreed(cluster, state).rows
+    assert (len(rows), rows[0].state, rows[-1].state) == (hours, state, "complete")

@@ -11,7 +11,7 @@ from entlink.records.tables import COUNTED, FROZEN, REFUSALS, Entries, NoteKey
 from entlink.wire.records import Counts
 from entlink.wire.usage import HOUR_MS
 
-_SERIES, _REVISED, _REFUSED = range(3)
+_SERIES, _REVISED, _REFUSED, _REPLACED = range(4)
 SHORT = 0
 """In the table of sums, a row for so many hours says that its hour is short."""
 
@@ -28,10 +28,12 @@ def notes_of(link: str, counts: Counts) -> Iterator[tuple[NoteKey, Entries]]:
         yield (COUNTED, hour, link, ""), {(_REVISED, opened): progress}
     for (hour, run), count in counts.refused.items():
         yield (COUNTED, hour, link, ""), {(_REFUSED, run): [count]}
+    for opened, (hour, *number) in counts.replaced.items():
+        yield (COUNTED, hour, link, ""), {(_REPLACED, opened): number}
 
 
 def shortfall(source: ReadAhead, hour: int, link: str) -> Shortfall:
-    counted: tuple[Entries, ...] = {}, {}, {}
+    counted: tuple[Entries, ...] = {}, {}, {}, {}
     refused, is_pruned = dict[int, int](), False
     for kind, _, _, run, data, _ in sums.notes_of(source, hour, link, COUNTED, REFUSALS, FROZEN):
         if kind == COUNTED:
@@ -41,22 +43,27 @@ def shortfall(source: ReadAhead, hour: int, link: str) -> Shortfall:
             refused[int(run, 16)] = sum(tables.entries_of(data).values())
         else:
             is_pruned = True
-    series, revised, refusals = counted
+    series, revised, refusals, replaced = counted
     held = sums.to_freeze(source.db, hour, link) if is_pruned else None
     if held and held.has_frozen:
-        has_orders = _are_frozen(held, series, revised)
+        has_orders = _are_frozen(held, series, revised, replaced)
     else:
-        has_orders = _are_rows(source.db, hour, link, series, revised)
+        has_orders = _are_rows(source.db, hour, link, series, revised, replaced)
     has_refusals = all(refused.get(run, 0) >= count for run, (count,) in refusals.items())
     return Shortfall(not has_orders, not has_refusals)
 
 
-def _are_rows(db: Database, hour: int, link: str, series: Entries, revised: Entries) -> bool:
+def _are_rows(
+    db: Database, hour: int, link: str, series: Entries, revised: Entries, replaced: Entries
+) -> bool:
     """No series has more rows than its count, so the totals tell. A lapsed row lacks its end."""
-    own, found = "FROM orders WHERE hour = ? AND link = ? AND", 0
+    own = "FROM orders WHERE hour = ? AND link = ? AND"
+    found = sum(ordinal <= series.get(first, [0])[0] for first, ordinal in replaced.values())
+    is_final = f"(phase <> {LAPSED} OR superseded > 0)"
+    others = f"AND opened NOT IN {marks(len(replaced))}" if replaced else ""
     for condition, values in frozen.among([(first, last) for first, (_, last) in series.items()]):
-        sql = f"SELECT count(*) {own} phase <> {LAPSED} AND {condition}"
-        found += db.one(sql, hour, link, *values)
+        sql = f"SELECT count(*) {own} {is_final} AND {condition} {others}"
+        found += db.one(sql, hour, link, *values, *replaced)
     if revised:
         sql = f"SELECT opened, outcome, pairs {own} opened IN {marks(len(revised))}"
         for opened, outcome, pairs in db.run(sql, hour, link, *revised):
@@ -65,9 +72,10 @@ def _are_rows(db: Database, hour: int, link: str, series: Entries, revised: Entr
     return found >= sum(count for count, _ in series.values())
 
 
-def _are_frozen(held: sums.Held, series: Entries, revised: Entries) -> bool:
+def _are_frozen(held: sums.Held, series: Entries, revised: Entries, replaced: Entries) -> bool:
     """Only an order that the sums have apart can have had news since."""
-    whole = {run.series: run.last for run in held.runs if run.first == 1}
+    spare = (frozen.Run(first, n, n, opened, opened) for opened, (first, n) in replaced.items())
+    whole = {run.series: run.last for run in frozen.joined([*held.runs, *spare]) if run.first == 1}
     if not held.is_whole or any(whole.get(key, 0) < count for key, (count, _) in series.items()):
         return False
     for opened in held.apart:

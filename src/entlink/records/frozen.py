@@ -34,10 +34,15 @@ def runs_of(db: Database, hour: int, link: str, earlier: Sequence[Run]) -> list[
         for opened, request in db.run(sql, hour, link, *values):
             series, ordinal = number_in(request)
             every.append(Run(series, ordinal, ordinal, opened, opened))
+    return joined(every)
+
+
+def joined(every: Iterable[Run]) -> list[Run]:
     runs: list[Run] = []
     for run in sorted(every):
         if runs and run.series == runs[-1].series and run.first <= runs[-1].last + 1:
-            runs[-1] = Run(*runs[-1][:2], run.last, runs[-1].first_opened, run.last_opened)
+            last, last_opened = max(runs[-1].last, run.last), max(runs[-1][-1], run.last_opened)
+            runs[-1] = runs[-1]._replace(last=last, last_opened=last_opened)
         else:
             runs.append(run)
     return runs

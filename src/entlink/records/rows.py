@@ -233,6 +233,6 @@ def record_of(row: Row) -> Record:
         hour=None if row.hour == NO_HOUR else row.hour,
         admitted_ms=row.admitted_ms,
         decided_after_us=row.wait_us,
-        series=series,
+        after_first=row.opened - series if ordinal else 0,
         ordinal=ordinal,
     )

@@ -175,6 +175,8 @@ class Marked(Struct, frozen=True, array_like=True, tag=110):
     asked_at: int
     """That of the last `WantMark`."""
     pace: int
+    refused: dict[tuple[int, int], int] = {}
+    """The latest of the sender's `Counts.refused`."""
 
 
 class WantMark(Struct, frozen=True, array_like=True, tag=111):

@@ -229,11 +229,15 @@ class Record(Struct, array_like=True):
     """The number of its ticket's book, if it was admitted on a ticket."""
     is_restored: bool = False
     """It stands for a ticket in doubt, on its holder's word. Clients know another `opened`."""
-    series: int = 0
+    after_first: int = 0
     ordinal: int = 0
-    """The `opened` of its series' first order, and its number in that series. See `Counts`."""
+    """How many stamps it came after its series' first order, and its number there. See `Counts`."""
     were_stops_planned: bool = False
     """Each such restart of both ends followed a clean stop, so the disks were not old."""
+
+    @property
+    def series(self) -> int:
+        return self.opened - self.after_first
 
     @property
     def granted(self) -> int:
@@ -557,9 +561,12 @@ class Counts(Struct, array_like=True, tag=114):
     revised: dict[int, tuple[int, int, int]] = {}
     """By `opened`, for filed orders with late news: the hour, 1 if it is decided, and its pairs."""
     refused: dict[tuple[int, int], int] = {}
-    """By hour and `Totals.run`: how many orders this end has refused."""
+    """By hour and `Totals.run`: how many orders an end has refused."""
     since_ms: int = 0
     """Series from before this time have been dropped."""
+    replaced: dict[int, tuple[int, int, int]] = {}
+    """By `opened`, the hour, series and ordinal of each order that gave way to another record of
+    its request, such as a restored ticket's. Only that one needs a row."""
 
 
 class Marks(Struct, frozen=True, array_like=True, tag=21):

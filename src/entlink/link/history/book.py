@@ -370,6 +370,7 @@ class Book(metaclass=Slotted):
                 order.record = rules.merge(order.record, record)
                 order.erase_acknowledged_outcomes()
                 return self.owners.label(order)
+            self.counting.replace(order.record, by=record)
             self._close(name)
         elif (filed := self.filed(name)) and filed.record.opened == record.opened:
             record = rules.merge(filed.record, record)
@@ -400,6 +401,8 @@ class Book(metaclass=Slotted):
             is_copy = self.lacks.uncopied and position <= self.lacks.uncopied.through
             (self.untold_copies if is_copy else self.untold).add(record)
         if mine is None or mine.record.opened != record.opened:
+            if mine and name in self.open:
+                self.counting.replace(mine.record, by=record)
             return self._close(name)
         if mine.record != record:
             mine.inflate()

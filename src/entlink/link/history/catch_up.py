@@ -110,7 +110,7 @@ class CatchUp:
             is_current=is_current or not restarted,
             follows_stop=follows_stop and restarted,
             covered=book.covered,
-            counts=book.counting.of_orders(),
+            counts=book.counting.with_open(()),
         )
         channel.send(self._mine)
 

@@ -29,9 +29,10 @@ class Counting:
         """The lead calls this for each new order, before anybody else has it."""
         last, self._last = self._last, record
         if last and last.hour == record.hour and not (last.opened ^ record.opened) >> STAMP_BITS:
-            record.series, record.ordinal = last.series, last.ordinal + 1
+            record.after_first = record.opened - last.opened + last.after_first
+            record.ordinal = last.ordinal + 1
         else:
-            record.series, record.ordinal = record.opened, 1
+            record.ordinal = 1
 
     def filed(self, record: Record) -> None:
         counts = self.counts
@@ -47,6 +48,13 @@ class Counting:
             _raise(self.counts.revised, {filed.opened: progress})
             self._trim()
 
+    def replace(self, record: Record, by: Record) -> None:
+        """An open order gives way to a namesake. Later orders of its series may have counted it."""
+        is_one_request = record.submitted is not None and record.submitted == by.submitted
+        if record.ordinal and is_one_request:
+            self.counts.replaced[record.opened] = record.hour or 0, record.series, record.ordinal
+            self._trim()
+
     def refused(self, hour: int, run: int, more: int) -> None:
         refused = self.counts.refused
         refused[hour, run] = refused.get((hour, run), 0) + more
@@ -57,13 +65,15 @@ class Counting:
         _raise(counts.series, other.series)
         _raise(counts.revised, other.revised)
         _raise(counts.refused, other.refused)
+        _raise(counts.replaced, other.replaced)
         counts.since_ms = max(counts.since_ms, other.since_ms)
         self._trim()
 
-    def of_orders(self, still_open: Iterable[Record] = ()) -> Counts:
-        """A copy without the refusals, which are this end's alone. These records must be safe."""
+    def with_open(self, still_open: Iterable[Record]) -> Counts:
+        """A copy that counts these orders too. They must be safe before anybody relies on it."""
         counts = self.counts
-        copy = Counts(dict(counts.series), dict(counts.revised), {}, counts.since_ms)
+        copy = Counts(dict(counts.series), dict(counts.revised), dict(counts.refused))
+        copy.since_ms, copy.replaced = counts.since_ms, dict(counts.replaced)
         for record in still_open:
             _count(copy, record)
         return copy
@@ -74,8 +84,9 @@ class Counting:
             *_, last_ms = series.pop(min(series))
             *_, newest_ms = series[max(series)]  # A wrong clock may have dated the oldest ahead.
             counts.since_ms = max(counts.since_ms, min(last_ms, newest_ms) + 1)
-        while len(counts.revised) > MAX_ENTRIES:
-            del counts.revised[min(counts.revised)]
+        for by_stamp in counts.revised, counts.replaced:
+            while len(by_stamp) > MAX_ENTRIES:
+                del by_stamp[min(by_stamp)]
         while len(counts.refused) > MAX_ENTRIES:
             del counts.refused[next(iter(counts.refused))]
 
@@ -85,14 +96,15 @@ def news_since(counts: Counts, earlier: Counts) -> Counts:
         dict(counts.series.items() - earlier.series.items()),
         dict(counts.revised.items() - earlier.revised.items()),
         dict(counts.refused.items() - earlier.refused.items()),
+        replaced=dict(counts.replaced.items() - earlier.replaced.items()),
     )
 
 
 def _count(counts: Counts, record: Record) -> bool:
     """Returns whether the order was news. One that an earlier release admitted has no number."""
-    known = counts.series.get(record.series)
+    known = counts.series.get(series := record.opened - record.after_first)
     if is_news := record.ordinal > (known[0] if known else 0):
-        counts.series[record.series] = record.ordinal, record.opened, record.admitted_ms
+        counts.series[series] = record.ordinal, record.opened, record.admitted_ms
     return is_news
 
 

@@ -224,8 +224,10 @@ class Coverage:
 
     def peer_says(self, marked: Marked, now: int) -> None:
         is_urgent = marked.pace == Pace.URGENT
+        if marked.refused:
+            self._book.counting.merge(Counts(refused=marked.refused))
         if not self._book.leads:
-            self._channel.send(marked, Pace(marked.pace))
+            self._channel.send(replace(marked, refused=self._refused(marked.ms)), Pace(marked.pace))
             self._lead_offset_ms = marked.ms - now // MS
             self._take(Mark(marked.ms, marked.asked_at, is_urgent, True), _PASSAGE_MS, now)
             return
@@ -240,9 +242,15 @@ class Coverage:
         marks = sum(bool(copies.mark) for copies in self.unsafe)
         if marks >= _MAX_UNSAFE or not (self._book.leads and self._is_paired(now)):
             return False
-        self._channel.send(Marked(ms := self._time_ms(now), self._asked_at, pace), pace)
+        ms = self._time_ms(now)
+        self._channel.send(Marked(ms, self._asked_at, pace, self._refused(ms)), pace)
         self._take(Mark(ms, now, pace is Pace.URGENT, is_echoed=False), 0, now)
         return True
+
+    def _refused(self, ms: int) -> dict[tuple[int, int], int]:
+        """The peer keeps the latest counts too, so that a lost disk hides no missing refusal."""
+        refused, since = self._book.counting.counts.refused, ms // HOUR_MS - 1
+        return {key: count for key, count in refused.items() if key[0] >= since}
 
     def _is_paired(self, now: int) -> bool:
         is_serving = self._replica.state is SERVING and not self._replica.is_alone
@@ -255,7 +263,7 @@ class Coverage:
             replica.make_safe(is_urgent=mark.is_urgent)
         if self._audience.is_present and len(self.unsafe) < 2 * _MAX_UNSAFE:
             records = {order: _encode(order.record) for order in self._book.open.values()}
-            mark.counts = self._book.counting.of_orders(order.record for order in records)
+            mark.counts = self._book.counting.with_open(order.record for order in records)
             self.unsafe.append(_Copies(replica.facts if records else (0, 0), records, mark))
             self.take_safe()
 
@@ -304,7 +312,7 @@ class Coverage:
                 elif order.record.book or not (order.cancelled and self._replica.has_merged):
                     mark.ms = min(mark.ms, order.record.admitted_ms)  # It may not be refused.
                     mark.is_held_back = True
-            mark.counts = self._book.counting.of_orders(order.record for order in records)
+            mark.counts = self._book.counting.with_open(order.record for order in records)
             self.unsafe.append(_Copies((0, 0), records, mark))
             self.take_safe()
 
@@ -318,7 +326,7 @@ class Coverage:
         admitted = Record(record.ticket, record.chance, record.opened, 0, 0, record.holder)
         admitted.submitted, admitted.counted = record.submitted, record.counted
         admitted.hour, admitted.admitted_ms = record.hour, record.admitted_ms
-        admitted.series, admitted.ordinal = record.series, record.ordinal
+        admitted.after_first, admitted.ordinal = record.after_first, record.ordinal
         return self.records.get(order) or _encode(admitted)
 
     # Copying
