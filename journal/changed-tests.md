@@ -605,3 +605,9 @@ A reader who had written none of these changes planted faults for each.
 ## A mistyped application
 
 `test_a_bill_says_which_applications_the_network_lacks`, in tests/monitor/test_records.py, demanded only a note for a mistyped application. Its successor, `test_a_mistyped_application_is_an_error_and_no_empty_bill`, demands the exit status 2 and no output, from five commands.
+
+## The standby that is able
+
+- `test_one_obstacle_keeps_every_part_where_it_is` expected a full first standby to keep every part down. Now all standbys' disks are full, and a new test demands the second standby otherwise.
+- `test_no_node_moves_to_a_standby_that_etcd_shows_lost` now names the lost standby with `--to`, and demands the same refusal. Without that, the node goes to its second standby.
+- A stand-in for `have_it_end` in tests/runtime/test_draining.py passes one more argument on.

@@ -107,7 +107,7 @@ more likely a subnet or a zone, so the second standby is at least a third of the
 
 | Question | Chosen | Rejected, on paper unless it says otherwise |
 |---|---|---|
-| Which standby gets the part? | The first that runs, by the same majority or lapse that calls a host lost. | The first that is fit. A report that lags by a moment would send a part where a client of 0.5.0 cannot follow. |
+| Which standby gets the part? | The first that runs, by the same majority or lapse that calls a host lost, and has no lack that lasts. | The first that is fit. A report that lags by a moment would send a part where a client of 0.5.0 cannot follow. The first that runs was built, and left a node down behind a full standby. |
 | Who stands second behind a single spare? | A working host. | Nobody, which keeps the secrets tighter, but any two hosts include the spare. |
 | Do an upgraded network's parts get a second? | Only on the operator's word. A new part gets as many as the others. | At the next edit, which would replace every certificate and credential unasked. |
 | Could hosts form groups of three? | No. | A random third then spares all groups only about half of the time, and one survivor would get two hosts' parts. |
@@ -128,4 +128,17 @@ The model's first draft demanded that the standby itself has missed the host for
 
 In the last row the first link served after 1.2 to 1.6 s. We suppose that the rest is the start of up to 14 parts on four busy cores, but did not run it on more.
 
-**What remains.** A standby that is lost after it has taken a part keeps it for the rest of the minute. A node remembers only the last host that it was taken from, so after two take-overs in a row, a link that waits for the first needs `vouch`.
+**What remains.** A standby that is lost after it has taken a part keeps it for the rest of the minute.
+
+## The way back after two take-overs
+
+A node at first remembered only the last host that it was taken from. After a second take-over it returned to an empty disk, and its link waited for good.
+
+Remembering the earliest host is unsafe. The incarnation in between may have served, and may still serve behind a partition. Without `PASSED_UNSERVED`, the model loses a safe fact that way. So the way back is kept for each link, and is handed on only with a proof that the incarnation in between can never serve that link:
+
+- Its host has reported that the link waited in its first process. The model has this proof.
+- Or one version replaced both ends, so neither ever meets a peer with the history. This needs no report, and so also covers a standby that dies at once. It rests on this argument alone, as the model replaces one end at a time.
+
+A vouch voids both. We also thought of returning one host at a time, with the existing rule. That needs the standby to come back, although it has nothing of the link.
+
+Two links of one node can now wait for different disks. The node visits them in turn, and stays at one while a link there waits for its peer, or it would go to and fro for ever.

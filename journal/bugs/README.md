@@ -1180,3 +1180,13 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A mistyped name or a date with an offset gave a wrong bill](names-and-dates-that-were-misread.md)
 - [`restore` made a store in a folder from which nothing ran](restore-into-the-first-folder.md)
 - [The usage of 0.5.0 was lost with two disks in turn](old-usage-had-no-catch-up.md)
+- [A second take-over forgot a link's only disks](second-take-over-forgets-the-disks.md)
+- [A refused move took a waiting node's way back](refused-move-reorders-standbys.md)
+- [A lost or full first standby hid the second](first-standby-hides-the-second.md)
+- [A replaced host left one standby for good](lost-count-of-standbys.md)
+- [A warden could not start again after an installation](warden-imports-after-the-fork.md)
+- [Two upgrades at once switched only some hosts](two-upgrades-split-the-hosts.md)
+- [An interrupted `restart --all` restarted a node anyway](interrupted-restart-goes-on.md)
+- [A snapshot of etcd revived a move that was called off](snapshot-revives-a-move.md)
+- [New files and addresses for etcd never reached the hosts](hosts-miss-new-ways-to-etcd.md)
+- [A lost member of etcd started a storm of logins](storm-of-logins.md)
