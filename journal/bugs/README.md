@@ -1190,3 +1190,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A snapshot of etcd revived a move that was called off](snapshot-revives-a-move.md)
 - [New files and addresses for etcd never reached the hosts](hosts-miss-new-ways-to-etcd.md)
 - [A lost member of etcd started a storm of logins](storm-of-logins.md)
+- [Both stores stayed on one host, or behind on two lost ones](stores-stayed-on-one-host.md)

@@ -39,6 +39,7 @@ from tests.records.test_going_back import dump, restore
 from tests.runtime.test_usage import assert_billed, usage
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.postgres import LocalPostgres, need_postgres
 from tests.support.recording import Host
 from tests.support.traffic import assert_serves
@@ -310,6 +311,17 @@ def test_the_bills_of_two_nodes_that_leave_together_end_with_a_named_gap(make_cl
     eventually(lambda: usage(layout, capsys)["links"][0]["state"] == "incomplete")
     assert [row["pairs"] for row in usage(layout, capsys)["rows"]] == [10]
     assert usage(layout, capsys, "--since", "2200-01")["complete"]
+
+
+@fails_if("together", "no end is left to say when the link has ended")
+def test_the_bill_of_a_link_whose_nodes_are_removed_is_complete(make_cluster, capsys, together):
+    assert_serves(layout := make_cluster(PAIR | {("c", "d"): FAST}).layout)
+    for nodes in ["ab"] if together else "ab":
+        for node in nodes:
+            assert command(layout, "remove", node) == 0
+        assert command(layout, "reload") == 0
+        eventually(lambda: usage(layout, capsys)["links"][0]["state"] != "unverified")
+    assert usage(layout, capsys)["links"][0]["state"] == "complete"
 
 
 def test_nothing_leaves_its_disk_while_no_store_that_stays_has_its_records(billed, capsys):

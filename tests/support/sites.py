@@ -47,11 +47,19 @@ class Site:
     """Leases last an hour and end when the test says, so a slow machine moves nothing by itself."""
 
     def __init__(
-        self, folder, stack, links, hosts=(A, B, C), spares=(SPARE,), lease_s=AN_HOUR, standbys=None
+        self,
+        folder,
+        stack,
+        links,
+        hosts=(A, B, C),
+        spares=(SPARE,),
+        lease_s=AN_HOUR,
+        standbys=None,
+        rest_s=AN_HOUR,
     ):
         self.etcd = stack.enter_context(start_etcd(folder / "etcd"))
         plan = TakeoverPlan(
-            Takeover((self.etcd.url,), lease_s, AN_HOUR), spares, standby_count=standbys
+            Takeover((self.etcd.url,), lease_s, rest_s), spares, standby_count=standbys
         )
         apps = {node: APPS for ends in links for node in ends}
         self.first = create_network(

@@ -1,11 +1,15 @@
 """A link's usage outlives the loss of both its ends' hosts, one after the other."""
 
 import signal
+import time
+from contextlib import closing
 
-from tests.runtime.test_recorder import assert_stored
+from entlink.wire.queries import FindOrder, OrdersAnswer
+from tests.runtime.test_recorder import PAIR, ask_only, assert_stored
 from tests.runtime.test_usage import assert_billed
-from tests.support.cluster import eventually
+from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
+from tests.support.recording import Host, order
 from tests.support.sites import SPARE, A, B
 
 
@@ -34,3 +38,40 @@ def test_the_network_gets_back_to_two_stores_and_a_returning_host_does_no_harm(s
     await_link(first, "a", "b")
     assert_stored(first, 3)
     assert site.latest.recorders["recorder.0"].host == A
+
+
+def hosts_of_stores(site):
+    return [at.host for at in site.latest.recorders.values()]
+
+
+def test_stores_on_one_host_part_by_themselves(make_site):
+    """First a take-over puts them together, and then an operator."""
+    site = make_site(PAIR, hosts=(A, B), spares=(), rest_s=2)
+    await_link(site.first, "a", "b")
+    assert_stored(site.first, 1)
+    site.lose(A)
+    assert hosts_of_stores(site) == [B, B]
+    site.start(A)
+    eventually(lambda: hosts_of_stores(site) == [A, B])
+    eventually(lambda: command(site.first, "move", "recorder.1") == 0)
+    eventually(lambda: site.latest.incarnation("recorder.1").number == 2)
+    assert hosts_of_stores(site) == [A, B]
+    assert command(site.first, "reload") == 0
+    assert_stored(site.first, 1)
+
+
+def test_the_bills_of_two_lost_hosts_come_back_with_either(make_site):
+    links = {("a", "c"): FAST, ("b", "c"): FAST}
+    site = make_site(links, spares=(SPARE,), standbys=2, rest_s=2)
+    await_link(site.first, "a", "c")
+    site.kill(*(lost := hosts_of_stores(site)))
+    with closing(Host(site.layout(lost[1]).store_file("recorder.1"), now_s=int(time.time()))) as at:
+        at.send(only_there := order(1, at_ms=1000 * at.now_s, flow="y/alice"), link="y:z")
+    eventually(lambda: site.lapse(*lost) or {*lost}.isdisjoint(hosts_of_stores(site)))
+    site.start(lost[1])
+    eventually(lambda: hosts_of_stores(site)[1] == lost[1])
+    question = FindOrder(only_there.ticket.name)
+    assert command(site.first, "reload") in (0, 2)  # It fetches the latest version.
+    eventually(
+        lambda: getattr(ask_only(site.first, "recorder.0", question, OrdersAnswer), "rows", 0)
+    )

@@ -117,6 +117,12 @@ class RecorderEntry(PartEntry, omit_defaults=True):
     """Its URL without secrets. Without one, the recorder has a SQLite file of its own."""
     max_gb: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     """The store's bound, if it is not the default."""
+    stores_left_on: tuple[str, ...] = ()
+    """Its standbys from which it has been taken over, and whose stores it has yet to go back to."""
+
+    def note_arrival(self) -> None:
+        waiting = {*self.standbys} - {self.host}
+        self.stores_left_on = tuple(filter(waiting.__contains__, self.stores_left_on))
 
 
 class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):

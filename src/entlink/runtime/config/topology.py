@@ -61,6 +61,8 @@ def move(network: Network, part: str, host: str) -> None:
     if any((addresses.machine(at.host), at.port) == (machine, entry.port) for at in others):
         entry.port = _new_endpoint(network, host).port
     entry.host = host
+    if recorder := network.recorders.get(part):
+        recorder.note_arrival()
     if part in network.nodes and not addresses.is_loopback(host):
         network.nodes[part].tls = True
 

@@ -190,6 +190,9 @@ def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Net
             revived_before=network.arrivals.get(node, Arrival()).revived,
             unserved={link: disk for link, disk in disks.items() if disk.host != host},
         )
+    for name in network.recorders.keys() & parts:
+        if not ((at := after.recorders[name]).database or notices.left_behind):
+            at.stores_left_on += (network.recorders[name].host,)  # 0.6.0 cannot read this.
     return after
 
 
@@ -330,6 +333,8 @@ def _with_hosts_swapped(
         part.put_first(hosts[name] if hosts else part.standby)
         part.host, part.standby = part.standby, part.host
         after.incarnations[name] = network.incarnation(name).number + 1
+        if recorder := after.recorders.get(name):
+            recorder.note_arrival()
     return after
 
 

@@ -33,6 +33,7 @@ from entlink.runtime.takeover.probes import LOST_AFTER_S, SUSPECT_AFTER_S, Probe
 from entlink.runtime.takeover.returns import Returns
 from entlink.runtime.takeover.revoking import Reloads, Revocations
 from entlink.runtime.takeover.room import Room
+from entlink.runtime.takeover.stores import Stores
 from entlink.runtime.takeover.timers import Timers
 from entlink.runtime.takeover.upgrades import Upgrades
 from entlink.runtime.takeover.witnesses import Witnesses
@@ -83,6 +84,7 @@ class Warden:
         self._witnesses = Witnesses(layout, host, self._wake)
         self._returns = Returns(layout, host)
         self._moves = Moves(layout, host, self._custody)
+        self._stores = Stores(layout, host)
         self._upgrades = Upgrades(layout, host)
         self._room = Room(layout, host, self._custody.version)
         self._timers = Timers()
@@ -163,6 +165,7 @@ class Warden:
             self._take_over(notices)
         if notices.head == self._network.revision and not self._moves.is_writing:
             self._send_back(notices)
+            self._stores.tend(self._network, notices)
         self._timers.end_overdue(self._board, notices.timers, time.monotonic())
 
     # Versions
