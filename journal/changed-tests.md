@@ -611,3 +611,7 @@ A reader who had written none of these changes planted faults for each.
 - `test_one_obstacle_keeps_every_part_where_it_is` expected a full first standby to keep every part down. Now all standbys' disks are full, and a new test demands the second standby otherwise.
 - `test_no_node_moves_to_a_standby_that_etcd_shows_lost` now names the lost standby with `--to`, and demands the same refusal. Without that, the node goes to its second standby.
 - A stand-in for `have_it_end` in tests/runtime/test_draining.py passes one more argument on.
+
+## Requests that wait, and qlink's margins
+
+`test_requests_that_wait_are_bounded_in_bytes`, in tests/virtual/test_retry_or_repeat.py, demanded that the node hang up while the peer is away, which was the bug. With the same load, it now checks the bytes that wait, and that the node hangs up once the peer is back. One case of `test_poor_memories_are_asked_for_less_within_the_same_deadline`, in tests/client/test_qlink_troubles.py, demanded a last order with no time to measure, and now forbids it.

@@ -437,6 +437,7 @@ Handing stored pairs over, and the qubits that applications hold.
 - [A timed measurement lost qubits that were within their hold](timed-measurement-loses-held-qubits.md)
 - [A recalibration put a restarted node's pairs in doubt](recalibration-puts-pairs-in-doubt.md)
 - [A time of use lengthened the hold](use-within-lengthens-the-hold.md)
+- [Timed operations crashed a node whose memory was silent](timed-operations-crash-the-node.md)
 
 ## The client library and its commands
 
@@ -504,6 +505,9 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [`sync` confirmed an `ack` that was ignored](sync-confirms-an-ack-that-is-ignored.md)
 - [A cancel missed an order that still waited](cancel-misses-a-waiting-order.md)
 - [The library used a caller's enums and NumPy numbers as they came](callers-types-used-as-they-came.md)
+- [A backlog for a dead peer locked clients out of every link](backlog-for-a-dead-peer-locks-clients-out.md)
+- [A receiver that reconnected at the limit on wildcards stayed deaf](refused-accept-is-never-repeated.md)
+- [`receive --orders` gave its last order up if the node stalled](receive-gives-up-its-last-order.md)
 
 ## Fidelity and test pairs
 
@@ -1122,6 +1126,10 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A wait for an unlisted thread's message was ended as a deadlock](netqasm-message-of-an-unlisted-thread-is-a-deadlock.md)
 - [Some requests for pairs failed, and named no cause](netqasm-requests-fail-without-a-cause.md)
 - [A refused release was repeated without a pause](refused-release-is-repeated-without-a-pause.md)
+- [qlink told a receiver that a successful request had failed](qlink-fails-what-is-only-unconfirmed.md)
+- [A qlink request ended seconds after its `max_time`](qlink-waits-past-its-max-time.md)
+- [qlink had requests admitted that nearly all expired](qlink-asks-for-less-than-it-needs.md)
+- [Too many `put`s at once jammed a qlink adapter](qlink-puts-at-once-jam-the-adapter.md)
 
 ## Groups
 

@@ -322,3 +322,16 @@ def test_the_command_gives_up_the_pairs_of_an_order_that_nobody_could_find_again
         eventually(lambda: not alice.open_orders())
         count = sum(map(len, theirs))
         eventually(lambda: sum(run.count for run in theirs.void) == count > 0)
+
+
+def test_receive_reads_on_if_its_node_does_not_answer_the_closing_accept(capfd):
+    client = MagicMock()
+    client.accept.side_effect = [None, NodeUnreachable("node b did not answer")]
+    args = Mock(json=False, senders=None, orders=1)
+    with (
+        patch.object(receive_module.pairs, "connected") as connected,
+        patch.object(Printer, "follow") as follow,
+    ):
+        connected.return_value.__enter__.return_value = client
+        assert receive_module.run(args) == 0
+    follow.assert_called_once()

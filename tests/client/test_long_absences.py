@@ -123,3 +123,18 @@ def test_a_call_that_is_pausing_ends_when_its_client_closes():
     script.session.close(script.now)
     with pytest.raises(ClientClosed):
         next(steps)
+
+
+def test_an_accept_that_a_new_connection_has_no_room_for_is_tried_until_it_has(caplog):
+    script = Script()
+    script.say(wire.Ok(ref := script.session.accept(["*/bob"], script.now)))
+    script.disconnect()
+    script.connect()
+    for _ in range(3):
+        script.say(wire.Error("invalid", "too many wildcards", ref))
+        assert not script.sent()
+        script.wait(SECOND)
+        assert [(line.senders, line.again) for line in script.sent()] == [(("*/bob",), True)]
+    script.say(wire.Ok(ref))
+    script.wait(10 * SECOND)
+    assert not script.sent() and caplog.text.count("too many wildcards") == 1

@@ -8,12 +8,13 @@ import pytest
 import qlink_interface as qlink
 from msgspec.structs import replace
 
-from entlink import Lost, NodeBusy, Refused, Z
+from entlink import InvalidRequest, Lost, NodeBusy, Refused, Z
 from entlink.client.blocks import MeasuredBlock, StoredBlock
 from entlink.client.order import Outcome
-from entlink.client.qlink import QlinkAdapter
+from entlink.client.qlink import QlinkAdapter, ResUnconfirmed
+from entlink.client.qlink_margins import Margins
 from entlink.model.orders import Cause, Quote, Reason
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from tests.client.test_qlink import COMMON, NODES, flatten
 from tests.support.scripted_node import OWN, PREFIX, lost_run, seqs
 
@@ -101,7 +102,7 @@ def test_a_busy_node_is_asked_again_and_the_wait_counts_against_the_goodness(mon
     ("life_ms", "reason", "max_ms", "placed", "code"),
     [
         (1, Reason.HOPELESS, 100, [(5, 100), (2, 90), (1, 80)], None),
-        (-1, Reason.FIDELITY_UNREACHABLE, 50, [(5, 50), (2, 40), (1, 30), (None, 20)], "UNSUPP"),
+        (-1, Reason.FIDELITY_UNREACHABLE, 50, [(5, 50), (2, 40), (1, 30)], "UNSUPP"),
         (1, Reason.HOPELESS, 20, [(5, 20), (2, 10)], "NOTIME"),
         (2, Cause.DELAY, 100, [(5, 100), (2, 90)], None),
         (1, Cause.QUEUE, 100, [(5, 100)], "NOTIME"),
@@ -141,3 +142,69 @@ def test_a_fulfilled_request_expires_its_void_pairs_and_ends_with_a_pair(
         else:
             given.append(each.sequence_number)
     assert expired == given[1:3] and isinstance(responses[-1], qlink.ResMeasureDirectly)
+
+
+def test_many_pairs_are_refused_if_they_would_not_outlast_as_many_measurements(monkeypatch):
+    client = PoorLink(2)
+    (error,) = client.responses(dataclasses.replace(FROM_STORED, number=100), monkeypatch)
+    assert error.error_code is qlink.ErrorCode.NOTIME and len(client.placed) == 1
+
+
+def test_the_adapter_asks_for_no_less_than_its_measurements_have_lately_taken():
+    margins = Margins()
+    for _ in range(2000):
+        margins.measured(MS // 2, 0)
+    assert margins.shorter_ms(100, 0) == [2] and margins.shorter_ms(20, 0) == [2, 1]
+    for _ in range(100):
+        margins.measured(3 * MS, 0)
+    assert margins.shorter_ms(1, 0) == [] and margins.shorter_ms(1, 1000 * SECOND) == [2, 1]
+
+
+class SilentNode(StandIn):
+    async def measure(self, block, bases):
+        try:
+            await asyncio.sleep(20)
+        except asyncio.CancelledError:
+            self.now += self.takes_ms * MS
+            raise
+        raise AssertionError("the adapter is still waiting")
+
+
+@pytest.mark.parametrize(
+    ("decay_ms", "max_ms", "code"), [(1e9, 30, "TIMEOUT"), (400, 60_000, "EXPIRE")]
+)
+def test_a_silent_node_is_awaited_only_while_its_answer_can_count(
+    monkeypatch, decay_ms, max_ms, code
+):
+    client = SilentNode((replace(STORED, decay_ms=decay_ms), ()), takes_ms=30)
+    request = dataclasses.replace(FROM_STORED, max_time=max_ms, time_unit=1)
+    _, failure = client.responses(request, monkeypatch)
+    assert failure.error_code is qlink.ErrorCode[code]
+
+
+@pytest.mark.parametrize("state", ["unconfirmed", "unknown"])
+def test_an_outcome_that_is_not_known_is_called_neither_failure_nor_success(monkeypatch, state):
+    client = StandIn((measured(0, 2), ()))
+    client.outcome = lambda: asyncio.sleep(0, Outcome(state, None, 0))
+    *pairs, last = client.responses(qlink.ReqMeasureDirectly(**COMMON, number=2), monkeypatch)
+    assert [type(each) for each in pairs] == [qlink.ResMeasureDirectly] * 2
+    assert last == ResUnconfirmed(pairs[0].create_id, 1)
+
+
+def test_puts_at_once_that_are_refused_leave_the_others_standing():
+    class Receiver(StandIn):
+        async def accept(self, *senders, **_):
+            await asyncio.sleep(0)
+            if len(senders) > 256:
+                raise InvalidRequest("too many senders")
+            self.senders = senders
+
+    async def play():
+        puts = (adapter.put(qlink.ReqReceive(2, purpose)) for purpose in range(260))
+        errors = await asyncio.gather(*puts, return_exceptions=True)
+        assert [type(error) for error in errors if error] == [InvalidRequest] * 4
+        await adapter.put(qlink.ReqStopReceive(2, 0))
+
+    adapter = QlinkAdapter(client := Receiver(), NODES)
+    asyncio.run(play())
+    assert {*client.senders} == {f"b/alice/qlink:{purpose}:" for purpose in range(1, 256)}

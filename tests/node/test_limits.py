@@ -194,3 +194,21 @@ def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
 def test_other_patterns_are_refused(client, senders):
     client.send("accept", ref=1, senders=senders)
     assert_closed_with(client, "malformed")
+
+
+def test_a_timed_request_keeps_its_place_until_the_device_has_answered(cluster, client):
+    cluster.app("a", "raw").order("b", Terms("keep", 1, 0.9, 1000, hold_ms=5000))
+    cluster.run(0.5)
+    ((pair, *_),) = delivered(cluster, "a")
+    station = cluster.stations["a:b"]
+    station.pause()
+    actions = [{"type": "rotate", "pair": pair, "axis": "z", "angle": 0}]
+    for ref in range(1100):
+        client.send("operate", ref=ref, actions=actions, after_ms=1)
+        cluster.run(0.0001)
+    station.resume()
+    cluster.run(1)
+    assert [answer["ref"] for answer in client.of_type("results")] == [*range(32)]
+    assert Counter(error["code"] for error in client.of_type("error")) == {"busy": 1100 - 32}
+    answer = client.answer_to(client.line("operate", ref=2000, actions=actions, after_ms=1))
+    assert answer["results"] == [0]

@@ -5,6 +5,7 @@ import pytest
 from entlink.client import events
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link import knowledge
+from entlink.model.limits import MAX_PARKED_BYTES
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged
@@ -174,7 +175,9 @@ def test_requests_that_wait_are_bounded_in_bytes(cluster):
     for _ in range(400):
         eve.send("resume", order="a/other/1", peer="b", through=1, lost=lost)
         cluster.run(0.01)
-    assert eve.closed
+    (queue,) = cluster.nodes["a"].node.links.parking.orders.values()
+    assert 0 < queue.bytes["other"] <= MAX_PARKED_BYTES and len(queue.by_order["a/other/1"]) < 400
+    cluster.run_until(lambda: eve.closed, within_s=1000)
 
 
 def test_the_verdict_of_a_client_that_closed_while_its_link_caught_up_is_recorded(cluster):

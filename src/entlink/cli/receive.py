@@ -9,7 +9,7 @@ from typing import Any
 from entlink.cli import numbers, pairs
 from entlink.cli.printer import Printer
 from entlink.client.blocking import BlockingOrder
-from entlink.client.errors import ClientClosed, EntlinkError
+from entlink.client.errors import ClientClosed, EntlinkError, NodeUnreachable
 
 _MAX_OPEN = 256
 
@@ -53,7 +53,8 @@ def run(args: argparse.Namespace) -> int:
             reader = threading.Thread(target=read, args=[order], daemon=True)
             reader.start()
             readers = [*filter(threading.Thread.is_alive, readers), reader]
-        client.accept()
+        with suppress(NodeUnreachable):  # It stands, and the orders may outlast the node's stall.
+            client.accept()
         for reader in readers:
             reader.join()
 

@@ -156,6 +156,8 @@ class Conversation:
             order.advance(now, has_read_all=has_read_all)
             self._orders.review(order)
         self._out.is_behind = False
+        if now >= self._questions.retry_at:
+            self._questions.repeat_accept(now)
         if self.closed:
             self._finish_closing(now)
 
@@ -172,7 +174,8 @@ class Conversation:
             orders.set_timers()
         if self.closed and self._is_lingering:
             return min(orders.wake_at, self.closed_at, self._reports.retry_at)
-        return orders.wake_at
+        retry_at = self._questions.retry_at
+        return retry_at if retry_at < orders.wake_at else orders.wake_at
 
     def next_event(self) -> events.Event | None:
         return self.events.popleft() if self.events else None

@@ -7,10 +7,12 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 import re
 import secrets
 from collections import OrderedDict, deque
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found, unused-ignore]
@@ -18,23 +20,21 @@ from msgspec.structs import replace
 
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
+from entlink.client.codec import check
 from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused, Unanswered
 from entlink.client.qlink_bases import BasisChoice, draw, names_of
+from entlink.client.qlink_margins import USUAL_MS, Margins
 from entlink.model.limits import WINDOW
 from entlink.model.names import MAX_ORDER_ID, origin_of
 from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Cause, Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.system.clock import now_ns
+from entlink.wire.client_messages import Accept
 
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
-MEASURE_WITHIN_MS = 5, 2, 1, 0
-"""Stored pairs that an adapter is to measure must keep the minimum fidelity for so long.
-
-The first time that the link can give applies.
-"""
 
 _MS_PER_TIME_UNIT = {0: 1e-3, 1: 1.0, 2: 1e3}
 _ERROR_CODES: dict[Reason | None, str] = {
@@ -57,6 +57,14 @@ _NOT_HEX = re.compile(r"[^0-9a-f]")
 
 Responses = AsyncIterator[list[Any]]
 """Pairs that are delivered together come in one list, so that none waits after its delivery."""
+
+
+@dataclass
+class ResUnconfirmed:
+    """This end cannot learn whether the request has succeeded. qlink has no response for that."""
+
+    create_id: int
+    origin_node_id: int
 
 
 class QlinkAdapter:
@@ -85,11 +93,12 @@ class QlinkAdapter:
         self._receiver_choice = BasisChoice(receiver_basis.name)
         self._hold_ms = hold_ms
         self._welcome: set[tuple[str, int]] = set()
+        self._margins = Margins()
         self._qubit_ids = itertools.count()
         self._handles: OrderedDict[int, StoredPair] = OrderedDict()
 
     async def create(self, request: Any) -> Responses:
-        """The responses to a create request. It has succeeded if they end with no `ResError`."""
+        """The responses to a create request. It has succeeded if they end with a pair."""
         peer, purpose = self._node_name(request.remote_node_id), request.purpose_id
         origin = self._numbers[self._client.credential.node]
         create_id, suffix = secrets.randbits(63), ""
@@ -112,41 +121,45 @@ class QlinkAdapter:
             yield [_error(create_id, origin, "NOTIME")]
             return
         bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
-        margins = MEASURE_WITHIN_MS if answer_type and not streams else (0,)
+        margins = self._margins_for(terms) if answer_type and not streams else (0,)
         began, deadline_ms = now_ns(), terms.deadline_ms
-        for use_ms in dict.fromkeys(min(each, self._hold_ms) for each in margins):
+        deadline = began + terms.deadline_ns - terms.verdict_margin_ns // 2
+        for use_ms in margins:
             terms = replace(terms, use_within_ms=use_ms or None)
             order_id = _order_id(purpose, create_id, suffix)
             try:
                 order = await self._client.create(
                     peer, self._remote_app, terms, bases=[*bases.values()], id=order_id
                 )
-                break
             except (Refused, Unanswered) as error:
                 terms = replace(terms, deadline_ms=deadline_ms - (now_ns() - began) // MS)
                 has_time = terms.deadline_ms >= MIN_DEADLINE_MS
-                if not (use_ms and has_time and _may_be_for_decay(error)):
-                    yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
-                    return
+                failure = _error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))
+                if not (has_time and _may_be_for_decay(error)):
+                    break
                 create_id = secrets.randbits(63)  # A refusal can use up its ID.
-        async for responses in self._responses(order, purpose, create_id, bases, answer_type):
-            yield responses
+            else:
+                place = purpose, create_id
+                async for responses in self._responses(order, *place, bases, answer_type, deadline):
+                    yield responses
+                return
+        yield [failure]
 
     async def put(self, request: Any) -> None:
         """Serve a `ReqReceive` or a `ReqStopReceive`."""
         if not isinstance(request, qlink.ReqReceive | qlink.ReqStopReceive):
             raise InvalidRequest(f"`put` does not take a {type(request).__name__}")
         key = self._node_name(request.remote_node_id), request.purpose_id
-        earlier = self._welcome
-        self._welcome = (
-            earlier | {key} if isinstance(request, qlink.ReqReceive) else earlier - {key}
-        )
-        senders = [f"{node}/{self._remote_app}/qlink:{purpose}:" for node, purpose in self._welcome]
-        bases = [*self._receiver_choice.bases().values()]
+        added = {key} - self._welcome if isinstance(request, qlink.ReqReceive) else None
+        welcome = self._welcome - {key} if added is None else self._welcome | added
+        senders = sorted(f"{node}/{self._remote_app}/qlink:{purpose}:" for node, purpose in welcome)
+        bases = tuple(self._receiver_choice.bases().values())
+        check(Accept(tuple(senders), bases=bases, ref=0, now=0))  # Other calls build on this one.
+        self._welcome = welcome
         try:
-            await self._client.accept(*sorted(senders), bases=bases, max_periods=0)
+            await self._client.accept(*senders, bases=bases, max_periods=0)
         except InvalidRequest:
-            self._welcome = earlier
+            self._welcome = self._welcome - (added or set())
             raise
 
     async def receive(self) -> Responses:
@@ -174,6 +187,12 @@ class QlinkAdapter:
             raise InvalidRequest(f"there is no unclaimed qubit {logical_qubit_id}")
         return self._handles.pop(logical_qubit_id)
 
+    def _margins_for(self, terms: Terms) -> Iterator[float]:
+        """How long the pairs are to last. The first time that the link can give applies."""
+        yield (usual_ms := min(USUAL_MS, self._hold_ms))
+        shorter = self._margins.shorter_ms(1 if terms.together else terms.pairs, now_ns())
+        yield from (each for each in shorter if each < usual_ms)
+
     def _terms(self, request: Any, streams: bool) -> Terms:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
@@ -196,6 +215,7 @@ class QlinkAdapter:
         create_id: int,
         named: dict[str, Basis],
         answer_type: Any,
+        deadline: int = NEVER,
     ) -> Responses:
         """With an `answer_type`, this end measures stored pairs in the `named` bases."""
         common = {
@@ -229,7 +249,8 @@ class QlinkAdapter:
                 if block.lost:
                     pass
                 elif isinstance(block, StoredBlock) and answer_type:
-                    if done := await self._measure(block, order.terms, common, named, answer_type):
+                    how = order.terms, common, named, answer_type, deadline
+                    if done := await self._measure(block, *how):
                         responses = done
                     else:  # A qubit was gone or too old, so the request cannot be met.
                         has_missed = True
@@ -250,8 +271,14 @@ class QlinkAdapter:
         responses = last_expiries()
         outcome = await order.outcome()
         if has_missed or not outcome.fulfilled:
-            code = "EXPIRE" if has_missed else _ERROR_CODES.get(outcome.reason, "OTHER")
-            yield [*responses, _error(create_id, origin, code)]
+            if has_missed:
+                is_late = now_ns() >= deadline - order.terms.verdict_margin_ns
+                last = _error(create_id, origin, "TIMEOUT" if is_late else "EXPIRE")
+            elif outcome.state == "failed":
+                last = _error(create_id, origin, _ERROR_CODES.get(outcome.reason, "OTHER"))
+            else:
+                last = ResUnconfirmed(create_id, origin)
+            yield [*responses, last]
             unconfirmed = await self._client.await_voids(order)
             responses = last_expiries()
             blocks = (block for block in recent if block.end > unconfirmed.start)
@@ -267,11 +294,16 @@ class QlinkAdapter:
         common: dict[str, int],
         bases: dict[str, Basis],
         answer_type: Any,
+        deadline: int,
     ) -> list[Any] | None:
         """The result is None unless every pair was measured while it was good enough."""
         names = [draw(bases, secrets.SystemRandom()) for _ in block]
-        bits = await self._bits_of(block, [bases[name] for name in names], terms.hold_ns)
+        bits, until = None, min(deadline, _good_until(block, terms.min_fidelity))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout((until - now_ns()) / SECOND):
+                bits = await self._bits_of(block, [bases[name] for name in names], terms.hold_ns)
         measured_by = now_ns()
+        self._margins.measured(measured_by - block.at_ns, measured_by)
         if not bits or None in bits:
             return None
         if any(pair.fidelity_at(measured_by) < terms.min_fidelity for pair in block):
@@ -359,6 +391,15 @@ class _Voids:
             if cut == untold.stop and position != last:  # only the last can grow
                 del self._untold[position]
         return spans
+
+
+def _good_until(block: StoredBlock, min_fidelity: float) -> int:
+    """No later measurement is known to have met the minimum."""
+    if min_fidelity <= 0.25:
+        return NEVER
+    worst = max(min(pair.fidelity for pair in block), min_fidelity)
+    decays = math.log((worst - 0.25) / (min_fidelity - 0.25))
+    return block.at_ns + int(min(decays * block.decay_ms * MS, NEVER))
 
 
 def _ids_in(run: Lost, blocks: Sequence[Block]) -> list[str]:

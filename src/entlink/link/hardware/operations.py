@@ -72,7 +72,10 @@ class _Account:
     """One application's operations."""
 
     repeats: Repeats = field(default_factory=Repeats)
-    timed: dict[_QubitRequest, RememberedRequest] = field(default_factory=dict)
+    timed: dict[_QubitRequest, None] = field(default_factory=dict)
+    """These operations wait for their time."""
+    timed_requests: list[RememberedRequest] = field(default_factory=list)
+    """Each keeps its place until it is answered, as the device may be silent when it is due."""
     started: int = 0
     """How many operations wait for the device, or for the processor."""
 
@@ -117,7 +120,9 @@ class Operations:
             send(client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref))
             return
         account.repeats.add(asker, ref, asked)  # A refused one must not follow later ones.
-        if (len({*account.timed.values()}) if request.after_ms else account.started) >= MAX_WAITING:
+        if request.after_ms:
+            account.timed_requests = [each for each in account.timed_requests if not each.answer]
+        if (len(account.timed_requests) if request.after_ms else account.started) >= MAX_WAITING:
             asked.finish(client.Error("busy", "this application has too many actions waiting", ref))
             return
         asked.notes = [hold.forgotten_refs for hold in holds]
@@ -125,11 +130,12 @@ class Operations:
         if not request.after_ms:
             self._start(_QubitRequest(app, request.actions, holds, answer), now)
             return
+        account.timed_requests.append(asked)
         gathering = _Gathering(len(request.actions), answer)
         for at, indexes in self._timetable(app, request, now).items():
             actions = [request.actions[index] for index in indexes]
             operation = _QubitRequest(app, actions, holds, partial(gathering.add, indexes))
-            account.timed[operation] = asked
+            account.timed[operation] = None
             self._alarms[self._start, operation] = at
 
     def _timetable(self, app: str, request: client.Operate, now: int) -> dict[int, list[int]]:

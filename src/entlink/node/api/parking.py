@@ -3,6 +3,9 @@
 Thousands may wait for a peer that is cut off, so a turn looks only at the orders that are *awake*.
 One that awaits the lead's answer sleeps until that comes. One that awaits the peer's word sleeps
 until the link's `_Outlook` changes.
+
+A connection serves all of a node's links, so one that is away must not cost it. If there is no
+room, its requests are *shed* until the peer answers. Only then is it closed, to have them repeated.
 """
 
 from collections import Counter
@@ -27,6 +30,11 @@ _Request = client.Order | _AboutAnOrder
 _OVERHEAD_BYTES = 512
 _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """One application's closed clients may leave so much waiting, of each kind of request."""
+_SHED_ABOVE = 0.75
+"""This is a part of the limits. The rest is for running orders, whose requests are not shed."""
+_LOOK_BACK = 8
+"""A request is compared with so many of the latest about its order."""
+_TOO_MANY = "too many requests are waiting for one link"
 _decode = json.Decoder(_AboutAnOrder).decode
 
 
@@ -70,6 +78,19 @@ class _Outlook(NamedTuple):
         )
 
 
+class _Shed(NamedTuple):
+    """A connection's first request that found no room."""
+
+    arrived: int
+    had_caught_up: bool
+
+    def is_over(self, outlook: _Outlook) -> bool:
+        """Whether a link that has caught up could now answer what the client would repeat."""
+        if outlook.heard_since >= self.arrived or outlook.removed_through is not None:
+            return True
+        return outlook.is_cut_off and not self.had_caught_up  # It can answer for open orders.
+
+
 class _Queue:
     def __init__(self) -> None:
         self.by_order: dict[str, list[_Parked]] = {}
@@ -83,6 +104,24 @@ class _Queue:
         self.awake: dict[str, None] = {}
         self.awaiting_word: dict[str, None] = {}
         self.outlook: _Outlook | None = None
+        self.shed: dict[ClientConnection, _Shed] = {}
+
+    def fullness(self, connection: ClientConnection) -> float:
+        return max(
+            self.counts[connection] / MAX_PARKED, self.bytes[connection.app] / MAX_PARKED_BYTES
+        )
+
+    def has_copy(self, name: str, parked: _Parked) -> bool:
+        """Whether the connection's latest reports on the order say all that this request does."""
+        if not isinstance(request := parked.request, client.Ack | client.Verdict):
+            return False
+        for connection, earlier, *_ in reversed(self.by_order.get(name, [])[-_LOOK_BACK:]):
+            if connection is parked.connection:
+                if isinstance(earlier, client.Order | client.Resume | client.LetGo):
+                    return False  # It may change what the client is entitled to say.
+                if replace(earlier, now=request.now) == request:
+                    return True
+        return False
 
     def wake(self, name: str) -> None:
         self.awaiting_word.pop(name, None)
@@ -151,7 +190,9 @@ class Parking:
             for parked in queue.take(name, connection):
                 if not (type(parked.request) is client.Resume and parked.request.take_over):
                     queue.add(name, parked)  # The client has given up only its take-overs.
-        self._add(name, end, _Parked(connection, request, _size(request), arrived, False))
+        parked = _Parked(connection, request, _size(request), arrived, False)
+        if not ((queue := self.orders.get(end)) and queue.has_copy(name, parked)):
+            self._add(name, end, parked)
 
     def await_client(
         self, end: End, connection: ClientConnection, request: client.Resume, arrived: int, now: int
@@ -191,6 +232,8 @@ class Parking:
         clock, is_of_use = connection.clock, end.replica.caught_up and not connection.closed
         if clock.doubt_ns <= terms.unanswered_margin_ns or not is_of_use:
             return False
+        if (queue := self.orders.get(end)) and connection in queue.shed:
+            return False
         if not clock.is_pinged:
             connection.probe(now)
         if now < (until := clock.wait_for_pong(terms, now)):
@@ -211,9 +254,17 @@ class Parking:
     def _add(self, name: str, end: End, parked: _Parked) -> None:
         connection = parked.connection
         queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
+        is_crowded = connection in queue.shed or queue.fullness(connection) > _SHED_ABOVE
+        is_running = end.replica.caught_up and name in end.book.open
+        if is_crowded and not (is_running or connection.closed):
+            queue.shed.setdefault(connection, _Shed(parked.arrived, end.replica.caught_up))
+            connection.await_link(end.config.peer)  # so that `sync` names the link
+            if type(request := parked.request) is client.Cancel:
+                connection.send(client.Error("busy", _TOO_MANY, request.ref))
+            return
         queue.add(name, parked)
-        if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
-            connection.reject(client.Error("busy", "too many requests are waiting for one link"))
+        if queue.fullness(connection) > 1:
+            connection.reject(client.Error("busy", _TOO_MANY))
 
     def end_of(self, name: str, connection: ClientConnection) -> End | None:
         """The link for which this connection's requests about the order are waiting."""
@@ -247,7 +298,14 @@ class Parking:
                     then(now)
         for name in list(queue.awake):
             self._look_at(name, queue, end, now)
-        if not (queue.by_order or queue.last_words or queue.inquiries):
+        for connection, shed in list(queue.shed.items()):
+            if shed.is_over(outlook):
+                del queue.shed[connection]
+                why = f"the link to {end.config.peer} had no room for some requests: repeat them"
+                connection.reject(client.Error("busy", why))
+            else:
+                end.peer_word.want(shed.arrived, now)
+        if not (queue.by_order or queue.last_words or queue.inquiries or queue.shed):
             self.orders.pop(end, None)
 
     def _look_at(self, name: str, queue: _Queue, end: End, now: int) -> None:
@@ -303,6 +361,7 @@ class Parking:
         """Keep only the connection's last words. Returns the orders that it was asking about."""
         awaited = []
         for end, queue in self.orders.items():
+            queue.shed.pop(connection, None)
             for name in list(queue.by_connection.get(connection, ())):
                 awaited.append((end, name))
                 order = end.book.open.get(name)
