@@ -14,6 +14,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 | [Who decides an order's outcome](outcomes.md) | Who can say by the deadline how an order ended, if its node is dead? |
 | [Ticket books: the rules](tickets.md), and [their model](tickets_model.py) | How can a short order be acknowledged without waiting for a disk? |
 | [Two old disks, and a failure that only some had heard](old-disks.md) | What may be said of an order when both disks may be old? |
+| [Milestones](milestones.md) | How does a link learn that both its disks are old? |
 | [A clock that is not slewed](clocks.md) | Which clock can a time limit rest on? |
 | [One admission rule](admission.md) | Which orders does a link take, and with what chance? |
 | [Late answers, in the order of arrival](late-answers.md) | How does an overloaded link stay near its capacity? |

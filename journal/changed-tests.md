@@ -615,3 +615,13 @@ A reader who had written none of these changes planted faults for each.
 ## Requests that wait, and qlink's margins
 
 `test_requests_that_wait_are_bounded_in_bytes`, in tests/virtual/test_retry_or_repeat.py, demanded that the node hang up while the peer is away, which was the bug. With the same load, it now checks the bytes that wait, and that the node hangs up once the peer is back. One case of `test_poor_memories_are_asked_for_less_within_the_same_deadline`, in tests/client/test_qlink_troubles.py, demanded a last order with no time to measure, and now forbids it.
+
+## Witnesses of old disks
+
+- tests/virtual/test_kept_failures.py is back. Its last test was of the deleted table of failures, and now makes the same demands of milestones.
+- Three tests in tests/virtual/test_old_disks.py and one in test_replaced_receivers_and_old_disks.py demanded that an order carry on from two old disks while the station ran. They keep that demand with no witness, and now also demand `history_lost` with the station as witness.
+- `test_a_look_up_waits_briefly_for_the_twin_of_a_store_that_lacks_the_order` expected `unknown` of a fulfilled order if the twin was late. Its successor expects `catching_up`.
+- `test_evidence_outlives_the_station_and_the_lead_together` rested on one seed, and the test pairs vouch for a noisy link about once in a hundred looks. Before the change, seed 52 of 60 failed. One more datagram made seed 1 fail. It now runs eight seeds, of which seven must notice in time.
+- `test_a_thousand_windows_cost_an_order_few_more_calls` counted misses of the plans' caches, which it had filled only for the case without windows. It now fills them for both.
+- The budget of a measured order rose from 60,550 to 62,250 bytecodes, for a measured 62,163. Its news is now reviewed without a store too.
+- The seed search lets a look-up say `catching_up` for good only in its new cases, in which both stores were silent around the loss of that link's disks.

@@ -1,7 +1,7 @@
 # How the nodes feed and consult the record store
 
 **Problem.** The [record store](record-store.md) is only as good as what the ends tell it. They must send every order without slowing it, say for which time the store has them all,
-and never send what two current disks could lack. [protocol.md](../docs/protocol.md#what-the-record-stores-are-sent) and [recovery.md](../docs/recovery.md#the-record-stores-as-witnesses) describe the result.
+and never send what two current disks could lack. [protocol.md](../docs/protocol.md#what-the-record-stores-are-sent) and [recovery.md](../docs/recovery.md#witnesses) describe the result.
 
 ## What is sent
 

@@ -1199,3 +1199,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [New files and addresses for etcd never reached the hosts](hosts-miss-new-ways-to-etcd.md)
 - [A lost member of etcd started a storm of logins](storm-of-logins.md)
 - [Both stores stayed on one host, or behind on two lost ones](stores-stayed-on-one-host.md)
+- [Two old disks undid a cancel, although the station kept running](old-disks-undo-what-the-station-saw.md)
+- [Look-ups denied orders and voids that only a store had](look-ups-deny-lost-orders.md)
+- [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)

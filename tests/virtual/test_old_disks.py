@@ -20,6 +20,18 @@ def cluster():
     return Cluster([link()], warm_up_ns=10**9)
 
 
+@pytest.fixture(params=[False, True], ids=["no witness", "the station as witness"])
+def is_witnessed(request):
+    return request.param
+
+
+def restart_all(cluster, disks, is_witnessed):
+    """A station that restarts too cannot show that the disks are old."""
+    if not is_witnessed:
+        cluster.inject("kill_station", "a:b", for_s=0.05)
+    restart(cluster, disks)
+
+
 def cut_off(cluster, node, for_s):
     """Its application reads nothing more from this connection, and its node sees that."""
     cluster.inject("pause_app", node, for_s=for_s)
@@ -51,34 +63,41 @@ def cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s):
 
 @ENDS
 @pytest.mark.parametrize("stage", ["stored", "none made", "all saved"])
-def test_nobody_hears_of_a_failure_before_its_holder(cluster, requester, receiver, stage):
+def test_nobody_hears_of_a_failure_before_its_holder(
+    cluster, is_witnessed, requester, receiver, stage
+):
     order, disks = cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s=2)
     cluster.run(1)
     look_up(cluster, order.name)
     told = recorded(cluster, records.Outcome | records.LookedUp, order=order)
     assert [each.state for each in told] == ["running", "running"]
-    restart(cluster, disks)
+    restart_all(cluster, disks, is_witnessed)
     cluster.inject("kill_app", receiver, for_s=0.1)
-    assert reports(cluster, order) == {"failed" if stage == "stored" else "fulfilled"}
+    assert reports(cluster, order) == {
+        "failed" if is_witnessed or stage == "stored" else "fulfilled"
+    }
 
 
 @ENDS
 @pytest.mark.parametrize("stage", ["stored", "none made", "all saved"])
 @pytest.mark.parametrize("receiver_late_s", [0, 10])
 def test_a_receiver_recalls_a_failure_that_a_lost_holder_missed(
-    cluster, requester, receiver, stage, receiver_late_s
+    cluster, is_witnessed, requester, receiver, stage, receiver_late_s
 ):
     order, disks = cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s=41)
     cluster.run_until(lambda: recorded(cluster, records.Outcome, receiver, order), within_s=3.1)
     cluster.run(36)
-    restart(cluster, disks)
+    restart_all(cluster, disks, is_witnessed)
     cluster.inject("pause_app", receiver, for_s=receiver_late_s)
     assert reports(cluster, order) == {"failed"}
-    assert str(order.outcome) == "failed: cancelled"
+    is_stopped = is_witnessed and stage != "stored"
+    assert str(order.outcome) == f"failed: {'history_lost' if is_stopped else 'cancelled'}"
 
 
 @ENDS
-def test_a_holder_whose_node_is_down_is_not_taken_for_lost(cluster, requester, receiver):
+def test_a_holder_whose_node_is_down_is_not_taken_for_lost(
+    cluster, is_witnessed, requester, receiver
+):
     order = acknowledged(cluster, requester, receiver, key(2000))
     cluster.inject("dark", "a:b", for_s=1)
     cluster.run(0.5)
@@ -89,9 +108,9 @@ def test_a_holder_whose_node_is_down_is_not_taken_for_lost(cluster, requester, r
     cluster.inject("kill", requester, for_s=9.5)
     cluster.run(9)
     look_up(cluster, order.name)
-    restart(cluster, disks)
+    restart_all(cluster, disks, is_witnessed)
     cluster.inject("kill_app", receiver, for_s=0.1)
-    assert reports(cluster, order) == {"fulfilled"}
+    assert reports(cluster, order) == {"failed" if is_witnessed else "fulfilled"}
 
 
 @ENDS

@@ -45,14 +45,16 @@ def taken_over(seed, stores=0):
 @pytest.mark.parametrize("seed", range(8))
 def test_one_receiver_reads_on_and_both_have_the_outcome_whichever_comes_back_first(seed):
     cluster, old, earlier, later = taken_over(seed)
+    cluster.stations["a:b"].midpoint._station._reach = {}  # No witness is left.
     restart(cluster, old)
     assert run_to_end(cluster, earlier, later) == ["fulfilled"] * 2
     assert sorted([earlier.stream.seen, later.stream.seen]) == [1, 5]
 
 
 @pytest.mark.parametrize("seed", range(32))
-def test_a_store_that_knows_of_the_later_receiver_keeps_the_earlier_from_reading_on(seed):
-    cluster, old, earlier, later = taken_over(seed, stores=1)
+@pytest.mark.parametrize("stores", [0, 1])
+def test_a_witness_of_the_later_receiver_keeps_the_earlier_from_reading_on(seed, stores):
+    cluster, old, earlier, later = taken_over(seed, stores)
     seen = earlier.stream.seen
     restart(cluster, old)
     assert run_to_end(cluster, earlier, later) == ["failed: history_lost"] * 2

@@ -66,7 +66,7 @@ def test_a_failed_order_stays_failed_when_only_a_store_knows(requester, receiver
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_failed_order_stays_failed_when_no_store_answers():
+def test_a_failed_order_stays_failed_when_no_witness_is_left():
     cluster = recorded_cluster(seed=1)
     order = cancelled_and_revived(cluster, "a", "b")
     cluster.recorders[0].kill()
@@ -74,10 +74,8 @@ def test_a_failed_order_stays_failed_when_no_store_answers():
 
 
 @any_workers
-@pytest.mark.parametrize(("late_s", "state"), [(0.02, "fulfilled"), (5, "unknown")])
-def test_a_look_up_waits_briefly_for_the_twin_of_a_store_that_lacks_the_order(
-    workers, late_s, state
-):
+@pytest.mark.parametrize(("late_s", "state"), [(0.02, "fulfilled"), (5, "catching_up")])
+def test_a_look_up_waits_for_the_twin_of_a_store_that_lacks_the_order(workers, late_s, state):
     cluster = recorded_cluster(stores=2, seed=1, timing=Timing(workers=workers))
     cluster.run(1)
     disks, (emptied_store, twin) = copy_disks(cluster), cluster.recorders
@@ -94,7 +92,7 @@ def test_a_look_up_waits_briefly_for_the_twin_of_a_store_that_lacks_the_order(
     for node in "ab":
         cluster.app(node).player.look_up(order.name)
         cluster.app(node).nudge()
-    cluster.run(0.1)
+    cluster.run(1.1)
     assert [each.state for each in recorded(cluster, records.LookedUp)] == [state] * 2
 
 
@@ -281,7 +279,6 @@ def test_a_cancel_finds_an_order_that_only_a_store_has(node, workers, names_peer
     assert cluster.app(node, "other").ask(wire.Cancel, order=order.name, **peer).code == "invalid"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order may wait for the store")
 def test_a_repeated_id_finds_an_order_that_only_a_store_has():
     cluster = recorded_cluster(seed=1)
     for _ in range(2):

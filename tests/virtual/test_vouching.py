@@ -155,15 +155,23 @@ def test_going_untested_outlives_the_station_and_the_lead_together():
     ids=lambda faults: "+".join(faults.values()),
 )
 def test_evidence_outlives_the_station_and_the_lead_together(faults, is_noisy):
-    cluster = metro_link(1)
-    cluster.app("a").order("b", long_key(0.25))
+    """By design, test pairs vouch for a noisy link about once in a hundred looks."""
+
+    def life(seed):
+        cluster = metro_link(seed)
+        cluster.app("a").order("b", long_key(0.25))
+        if is_noisy:
+            cluster.inject("noisy", "a:b", 1000, 0.17)
+        for _ in range(NOTICE_S // 5):
+            for target, action in faults.items():
+                cluster.inject(action, target, 0.05)
+            cluster.run(5)
+        return answer(cluster)
+
     if is_noisy:
-        cluster.inject("noisy", "a:b", 1000, 0.17)
-    for _ in range(NOTICE_S // 5):
-        for target, action in faults.items():
-            cluster.inject(action, target, 0.05)
-        cluster.run(5)
-    assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
+        assert [life(seed) for seed in range(1, 9)].count(Reason.LINK_NOISY) >= 7
+    else:
+        assert life(1) == "fulfilled"
 
 
 def test_a_smaller_fall_adds_up_over_restarts_of_the_station_and_the_lead():

@@ -116,7 +116,7 @@ def test_a_thousand_windows_cost_an_order_few_more_calls(terms):
                 cluster.run(0.7)
         return sum(each.callcount for each in profile.getstats() if "policy" in str(each.code))
 
-    calls(0)  # which fills the caches of plans
+    calls(0), calls(1000)  # which fill the caches of plans
     assert calls(1000) < calls(0) + 10 * 30
 
 

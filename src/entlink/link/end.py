@@ -24,6 +24,7 @@ from entlink.link.history.disks import Disks
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.succession import Succession
 from entlink.link.host import Applications, Host
+from entlink.link.milestones import Milestones
 from entlink.link.old_disks import OldDisks
 from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
@@ -89,7 +90,10 @@ class End(metaclass=Slotted):
         self.calendar = Calendar(lambda: host.wall_ns(), self.peer, self.book)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
-        self.coverage = Coverage(self.replica, self.peer, host.audience, self.alarms, self.time_ms)
+        self.milestones = Milestones(self.replica, self.hardware.station, self.alarms, self.time_ms)
+        self.coverage = Coverage(
+            self.replica, self.milestones, self.peer, host.audience, self.alarms, self.time_ms
+        )
         self.tickets = Tickets(self.replica, self.peer, lambda: host.ticket_notes)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
@@ -100,10 +104,12 @@ class End(metaclass=Slotted):
         self.old_disks = OldDisks(self.replica)
         self.third_copy = ThirdCopy(
             self.replica,
+            self.milestones,
             host.audience,
             self.alarms,
+            self.time_ms,
             self._catch_up_again,
-            lambda now: self.applications.find_readers(None, now),
+            self._release,
             lambda windows, now: self.applications.recall_windows(windows, now),
         )
         self.awaits_stores = self.third_copy.awaited
@@ -189,6 +195,7 @@ class End(metaclass=Slotted):
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
             peer.Recalled: self.archive_copy.take,
+            station.Reached: self.third_copy.station_says,
             station.Totals: self.old_disks.station_counted,
             **handlers,
             **role.handlers(),
@@ -302,6 +309,7 @@ class End(metaclass=Slotted):
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
+            self.milestones.tell_station()
         self._commands.follow_session()
         if old_device != to_device.agreed:
             for order in self.readout.begin(None):
@@ -330,8 +338,8 @@ class End(metaclass=Slotted):
                             self.cancel(order, Reason.HISTORY_LOST, now)
                         if record.notes.cancelled:  # A restart may have undone the request.
                             self.cancel(order, Reason.CANCELLED, now)
-                    if self.host.audience.is_expected and record.ticket.terms.is_resumable:
-                        self.coverage.review(order)
+                    if record.ticket.terms.is_resumable:
+                        self.coverage.review(order, now)
                     self.applications.report(order, now)
                     self.role.advance(order, now)
                     if not self._next_rounds:
@@ -497,6 +505,11 @@ class End(metaclass=Slotted):
         for order in changed:
             if order.name not in self.book.open:
                 self.changed(order, now)
+
+    def _release(self, changed: list[LinkOrder], now: int) -> None:
+        for order in changed:
+            self.changed(order, now)
+        self.applications.find_readers(None, now)
 
     def _ask_for_damaged_orders(self) -> None:
         """Start a new session, whose catch-up asks the peer for the orders that were damaged."""

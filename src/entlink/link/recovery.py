@@ -63,6 +63,7 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
         end.grants.begin(epoch, end.qubits.held())
         end.readout.begin(measuring_nonce(epoch.nonce))
     if is_new_session:
+        end.milestones.begin_session(now)
         end.coverage.begin_session(now)
         end.third_copy.begin_session(now)
     end.role.new_epoch(now)

@@ -21,13 +21,14 @@ from entlink.wire.records import (
     Decided,
     Epoch,
     Fact,
+    Milestone,
     Noted,
     OrderArchived,
     TicketFact,
     WindowsChanged,
 )
 
-_ABOUT_THE_LINK = Epoch | Removed | TicketFact | WindowsChanged
+_ABOUT_THE_LINK = Epoch | Removed | TicketFact | WindowsChanged | Milestone
 
 
 class Steps:
@@ -40,6 +41,7 @@ class Steps:
         return {
             Synced: self._on_synced,
             Shared: self._on_shared,
+            Milestone: self._on_milestone,
             WantSync: self._on_want_sync,
             **dict.fromkeys((OrderArchived, Noted), self._on_news),
             **dict.fromkeys((Summary, ArchiveBacklog, Merged), catch_up),
@@ -68,6 +70,9 @@ class Steps:
     def _on_news(self, fact: Fact, now: int) -> None:
         if (order := self._replica.receive(fact)) and not order.is_flat:
             self._end.changed(order, now)
+
+    def _on_milestone(self, milestone: Milestone, _: int) -> None:
+        self._replica.receive(milestone)
 
     def on_accepted(self, accepted: Accepted, now: int) -> None:
         """From the follower, this is also its word that it has an order on a ticket."""
@@ -127,7 +132,12 @@ class Steps:
                 elif isinstance(fact, Removed):
                     recovery.begin_alone(end, now)
                 elif isinstance(fact, WindowsChanged):
+                    end.milestones.follow_windows(now)
                     end.applications.windows_are_safe(now)
+                elif isinstance(fact, Milestone):
+                    end.milestones.is_safe(fact, now)
+                    if fact.is_urgent and end.host.audience.is_present:
+                        end.host.audience.wake_at = 0
                 else:
                     end.tickets.is_safe(fact, end.applications.books_closed)
             elif order := end.book.open.get(fact.name):

@@ -1,8 +1,12 @@
-"""Checks an end's windows, and its open measured and standing orders, against the record stores.
+"""Decides, for the whole link, whether both disks are old, and what follows if they are.
 
-A store gets only what both disks had. If it has more than they do now, both are old, and its copy
-is merged as a later backup's would be. Until the stores have answered, no client gets an order that
-was open when both ends restarted, and so no pair is made for it. Requests about windows wait too.
+After both ends have restarted, each hears the station's milestones, and asks every record store one
+question. Whatever a store knows more is merged as a later backup's copy would be. If a witness has
+milestones that the disks lack, and no store that has them answers in time, the open orders or the
+windows that they may concern end as `history_lost`. If no witness has any, all carries on.
+
+Until then no client gets a measured or standing order that was open at the restart, and so no pair
+is made for it. Requests about windows wait too.
 """
 
 import logging
@@ -10,22 +14,28 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from entlink.link import stages
 from entlink.link.alarms import Alarms
 from entlink.link.history import deadlines, rules
 from entlink.link.history.left import from_backups
 from entlink.link.history.replica import SERVING, Replica
+from entlink.link.milestones import Milestones
 from entlink.link.order import LinkOrder
 from entlink.link.usage.coverage import Audience
-from entlink.model.time import NEVER, SECOND
+from entlink.model.milestones import Reach, Topic, beyond, joined, latest_ms, name_digest
+from entlink.model.orders import Reason
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import Window
-from entlink.wire.recording import Copies, OpenOrder
-from entlink.wire.records import Forgotten, OrderOpened, Record
+from entlink.wire.recording import AskOpen, Copies, OpenOrder
+from entlink.wire.records import BOTH_SIDES, Forgotten, Notes, OrderOpened, Record
+from entlink.wire.station_messages import Reached
 
 MAX_WAIT_NS = 5 * SECOND
 WINDOWS_WAIT_NS = 3 * SECOND
 """A recorder dials a node that was long away within 2 s, and a client asks again for 5 s."""
 _WAITED_PART = 10
 """An order waits for at most this part of its remaining time."""
+_MAX_REVIVED = 4096
 
 _log = logging.getLogger("entlink.link")
 
@@ -34,53 +44,119 @@ class ThirdCopy:
     def __init__(
         self,
         replica: Replica,
+        milestones: Milestones,
         audience: Audience,
         alarms: Alarms,
+        time_ms: Callable[[int], int],
         catch_up: Callable[[list[LinkOrder], int], None],
-        release: Callable[[int], None],
+        release: Callable[[list[LinkOrder], int], None],
         recall: Callable[[tuple[Window, ...], int], None],
     ) -> None:
-        """`catch_up` begins a new session, and `release` lets clients have what no longer waits."""
+        """`catch_up` begins a new session, and `release` lets clients have what no longer waits.
+
+        Both get the orders that have changed.
+        """
         self.awaited: dict[str, int] = {}
-        """By name, until when each order waits for the stores."""
+        """By name, until when each order waits for the witnesses."""
+        self.lost_names = b""
+        """The `name_digest` of each order with an ID of its own that only the stores may have."""
+        self.has_lost_orders = False
+        """Whether a witness has shown that the disks lack admissions, however long ago."""
         self._replica, self._book = replica, replica.book
+        self._milestones = milestones
         self._audience = audience
         self._alarms = alarms
+        self._time_ms = time_ms
         self._catch_up = catch_up
         self._release = release
         self._recall = recall
-        self._answered_at = -NEVER
+        self._answered_at = self._heard_at = -NEVER  # by every store, and by one with milestones
+        self._checked: Reach = {}  # A store that has these has no more news of what is open.
+        self._revived: set[int] = set()  # The peer may show that one has expired.
+        self._windows_due = NEVER  # when they end, as their news is lost
 
     @property
     def _is_answered(self) -> bool:
-        return self._answered_at >= self._replica.cold_at
+        return self._answered_at >= self._replica.cold_at or not self._audience.is_expected
+
+    @property
+    def _awaits_witness(self) -> bool:
+        is_heard = self._is_answered and self._milestones.station_since is not None
+        return self._audience.is_expected and not is_heard
 
     @property
     def windows_awaited_until(self) -> int:
-        is_awaited = self._audience.is_expected and not self._is_answered
-        return self._replica.cold_at + WINDOWS_WAIT_NS if is_awaited else -NEVER
+        if self._windows_due < NEVER:
+            return self._windows_due + MS
+        return self._replica.cold_at + WINDOWS_WAIT_NS if self._awaits_witness else -NEVER
+
+    @property
+    def is_unwitnessed(self) -> bool:
+        """Whether both ends have restarted in a history of which no witness has spoken since."""
+        cold_at, since = self._replica.cold_at, self._milestones.station_since
+        if self._is_answered or self._heard_at >= cold_at or (since or NEVER) <= cold_at:
+            return False
+        has_past = any(lineage != self._book.lineage for _, lineage in self._book.reach)
+        return has_past or self._audience.is_present  # Two empty disks may be a new link's.
+
+    def lost_admissions(self, now: int) -> Reach:
+        """The milestones of those that the disks lack, for one retention time."""
+        lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
+        since_ms = self._time_ms(now) - self._audience.retention_ms if lost else 0
+        recent = (key for key in lost if reach.get((Topic.LOSSES, key[1]), NEVER) > since_ms)
+        return {key: lost[key] for key in recent}
+
+    def may_repeat_unseen(self, now: int) -> bool:
+        """Whether orders are known to be lost, and no store has yet said which IDs they had."""
+        if not self.lost_admissions(now):
+            return False
+        return not self._checked or bool(
+            beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS)
+        )
+
+    def needs_of_store(self, now: int) -> Reach:
+        """A store that lacks these milestones was away, or has lost its records."""
+        return self._milestones.recorded(self.lost_admissions(now))
+
+    def may_have_lost(self, name: str) -> bool:
+        return name_digest(name) in self.lost_names and not self._book.has(name)
+
+    def note_unused(self, name: str) -> None:
+        self.lost_names = self.lost_names.replace(name_digest(name), b"")
 
     def begin_session(self, now: int) -> None:
         """Call before any client can have an order."""
-        if not self._audience.is_expected:
-            return
         cold_at, orders = self._replica.cold_at, self._book.open.values()
-        is_cold = now < cold_at + MAX_WAIT_NS and not self._is_answered
+        is_cold = now < cold_at + MAX_WAIT_NS and self._awaits_witness
         resumable = (order for order in orders if order.record.ticket.terms.is_resumable)
         doubted = [order for order in resumable if _may_be_old(order.record, is_cold=is_cold)]
         waits = {order.name: cold_at + _patience_ns(order, now) for order in doubted if is_cold}
-        waits = {name: at for name, at in waits.items() if at > now}
         self.awaited.clear()
-        self.awaited.update(waits)
-        self._end_waits(None, now)
-        asked = [
-            OpenOrder(record.hour, record.opened, record.ticket.name, record.submitted)
-            for record in (order.record for order in doubted)
-        ]
-        self._audience.ask_about_open(self._book.link, asked, not self._is_answered, self._take)
+        self.awaited.update({name: at for name, at in waits.items() if at > now})
+        self._judge_orders()  # The caller goes through every order.
+        self._note_loss(now)
+        self._alarms[self._decide, None] = now
+        if self._audience.is_expected:
+            asked = [
+                OpenOrder(record.hour, record.opened, record.ticket.name, record.submitted)
+                for record in (order.record for order in doubted)
+            ]
+            reach = self._book.reach if asked or not self._is_answered else None
+            question = AskOpen(0, self._book.link, asked, reach, self._audience.retention_ms)
+            if reach is not None:
+                counts = self._book.counting.with_open(order.record for order in orders)
+                question.ordinals = {series: last[0] for series, last in counts.series.items()}
+            self._audience.ask_about_open(question, self._take)
+
+    def station_says(self, reached: Reached, now: int) -> None:
+        self._milestones.station_says(reached, now)
+        self._decide(None, now)
 
     def _take(self, copies: Copies, is_last: bool, now: int) -> None:
         book, save = self._book, self._replica.save
+        if len(copies.lost_names) > len(self.lost_names):
+            self.lost_names = copies.lost_names
+            self._alarms[self._forget_names, None] = now + self._audience.retention_ms * MS
         if is_serving := self._replica.state is SERVING:  # Or the next session asks again.
             self._recall(copies.windows, now)
         changed = [book.open[name] for name in copies.readmitted if name in book.open]
@@ -92,22 +168,95 @@ class ThirdCopy:
             if mine and (news := _news(mine.record, copy.record)):
                 save(news)
                 changed.append(mine)
+        for record in filter(self._is_lost, copies.unfinished):
+            self._revived.add(record.opened)
+            changed += filter(None, [save(from_backups(record))])
         if changed:  # Only a catch-up can take in decisions that this epoch has not stamped.
             _log.warning("%s: a record store knows more of %s", book.link, changed[0].name)
             self._catch_up(changed, now)
-        elif is_last and is_serving:
-            self._answered_at = now
-            self._recall((), now)
-            self.awaited.update(dict.fromkeys(self.awaited, now))
-            self._end_waits(None, now)
+        elif is_serving:
+            self._milestones.store_says(copies.reach)
+            self._checked = joined(self._checked, copies.reach)
+            self._heard_at = now if copies.reach else self._heard_at
+            self._answered_at = now if is_last else self._answered_at
+            self._decide(None, now)
 
-    def _end_waits(self, _: None, now: int) -> None:
-        for name in (over := [name for name, at in self.awaited.items() if at <= now]):
-            del self.awaited[name]
-        if self.awaited:
-            self._alarms[self._end_waits, None] = min(self.awaited.values())
-        if over and self._replica.state is SERVING:
-            self._release(now)
+    def _is_lost(self, record: Record) -> bool:
+        """Whether to bring this open order back. An end that was alone sent only its terms."""
+        book, name = self._book, record.ticket.name
+        is_absent = book.is_whole and not (book.has(name) or book.may_lack(name))
+        has_room = len(self._revived) < _MAX_REVIVED and record.opened not in self._revived
+        return is_absent and has_room and record.revision >= record.opened
+
+    def _forget_names(self, _: None, now: int) -> None:
+        self.lost_names = b""
+
+    def _decide(self, _: None, now: int) -> None:
+        awaited, replica = self.awaited, self._replica
+        over = [name for name, at in awaited.items() if at <= now or not self._awaits_witness]
+        for name in over:
+            del awaited[name]
+        if replica.state is SERVING:
+            if (ended := self._judge_orders()) or over:
+                self._release(ended, now)
+            self._judge_windows(now)
+            self._note_loss(now)
+        else:
+            self._windows_due = NEVER
+        if (due := min([self._windows_due, *awaited.values()])) < NEVER:
+            self._alarms[self._decide, None] = due
+
+    def _judge_orders(self) -> list[LinkOrder]:
+        """Returns those that must end. The disks then take the milestones, as nothing is owed."""
+        if not (lacking := self._milestones.lacking(Topic.OUTCOMES)):
+            return []
+        lost_ms = latest_ms(beyond(lacking, self._checked, Topic.OUTCOMES))
+        unsure = [order for order in self._book.open.values() if _may_lack(order.record, lost_ms)]
+        ended = [order for order in unsure if order.name not in self.awaited]
+        for order in ended:
+            self._replica.note(order, Notes(restored=BOTH_SIDES))
+        if ended:
+            _log.warning("%s: both disks are old, so its open orders end", self._book.link)
+        if len(ended) == len(unsure):
+            self._milestones.publish(lacking)
+        return ended
+
+    def _judge_windows(self, now: int) -> None:
+        lacking, ended = self._milestones.lacking(Topic.WINDOWS), tuple[Window, ...]()
+        if lost_ms := latest_ms(beyond(lacking, self._checked, Topic.WINDOWS)):
+            self._windows_due = min(self._windows_due, now + WINDOWS_WAIT_NS)
+            if now < self._windows_due and not self._is_answered:
+                return
+            _log.warning("%s: both disks are old, so its windows end", self._book.link)
+            now_ms, windows = self._time_ms(now), self._book.windows.values()
+            ended = tuple(
+                replace(window, ended=Reason.HISTORY_LOST, ended_ms=now_ms)
+                for window in windows
+                if window.opened <= lost_ms and window.end_ms > now_ms and not window.ended
+            )
+        self._windows_due = NEVER
+        self._recall(ended, now)
+        if lacking:
+            self._milestones.publish(lacking)
+
+    def _note_loss(self, now: int) -> None:
+        """Admissions never come back, so the disks only note from when they have been missed."""
+        lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
+        self.has_lost_orders = bool(lost)
+        if new := {
+            (int(Topic.LOSSES), lineage): max(self._time_ms(now), ms)
+            for (_, lineage), ms in lost.items()
+            if reach.get((Topic.LOSSES, lineage), 0) < ms
+        }:
+            _log.warning("%s: both disks lack orders that they once had", self._book.link)
+            self._milestones.publish(new)
+
+
+def _may_lack(record: Record, lost_ms: int) -> bool:
+    """Whether the order may have had news that the milestones up to this time followed."""
+    is_open = record.ticket.terms.is_resumable and stages.stage_of(record) is not stages.DECIDED
+    is_old = stages.trust_in(record) is stages.Trust.RESTARTED and record.admitted_ms <= lost_ms
+    return lost_ms > 0 and is_open and is_old
 
 
 def _may_be_old(record: Record, *, is_cold: bool) -> bool:

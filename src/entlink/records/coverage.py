@@ -11,6 +11,7 @@ from itertools import pairwise
 from msgspec import Struct
 
 from entlink.link.usage.counting import MAX_ENTRIES
+from entlink.model.milestones import Reach, joined
 from entlink.model.time import NEVER
 from entlink.records.stretches import Times, fused, longest, widened, within, without
 from entlink.wire.queries import Certainty, Coverage, Period
@@ -74,6 +75,8 @@ class Known(Struct, array_like=True, tag=2):
     """No twin knows of an earlier time. Two emptied ends cannot tell that their link is not new."""
     chains: dict[str, int] = {}
     """By connection, the `until_ms` of the last span. A twin's are not this store's."""
+    reach: Reach = {}
+    """The store has all the news that these milestones follow."""
 
     def add_span(self, span: Span, node: str, now_s: int) -> Latest:
         """Its counts must be stored with it. Returns what was taken of it."""
@@ -118,6 +121,7 @@ class Known(Struct, array_like=True, tag=2):
         self.first_ms = min(self.first_ms, twins.first_ms)
         self.dropped_ms = max(self.dropped_ms, twins.dropped_ms)
         self.is_from_start |= twins.is_from_start
+        self.reach = joined(self.reach, twins.reach)
         for node, latest in twins.ends.items():
             if latest > (self.ends.get(node, Latest()) if node else self.latest):
                 self.ends[node] = latest

@@ -6,19 +6,23 @@ neither records nor other applications, and is told `is_busy` once its line no l
 
 from collections import defaultdict, deque
 
-from entlink.model.names import ends_of
+from entlink.model.milestones import MAX_LOST_NAMES, Reach, Topic, beyond, latest_ms, name_digest
+from entlink.model.names import MADE_UP, ends_of
 from entlink.model.windows import MAX_WINDOWS, Window, news_among
 from entlink.records import listing, rows, tables
-from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
+from entlink.records.former import decode_known
+from entlink.records.rows import FINISHED, LAPSED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store
-from entlink.wire.recording import AskName, AskOpen, Copies, Copy
-from entlink.wire.usage import HOUR_MS
+from entlink.wire.recording import MAX_LINE_BYTES, AskName, AskOpen, Copies, Copy
+from entlink.wire.records import Record
+from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 SEARCHES_A_COMMIT = 4000
 """One is that for a name on one link, and takes a few microseconds."""
 _SEARCHES_A_QUESTION = 10
 """A look-up costs as much as these, besides its links."""
 MAX_WAITED_COMMITS = 15
+_MAX_UNFINISHED = 1024
 
 
 class Questions:
@@ -51,9 +55,9 @@ class Questions:
         self._commits += 1
         with self._store.db.transaction(writes=False):
             asked, self._about_open = self._about_open, []
-            links = {question.link for _, question in asked if question.wants_windows}
+            links = {question.link for _, question in asked if question.reach is not None}
             windows = listing.windows_of(self._store, [*links]) if links else {}
-            answers = [(node, self._open(node, question, windows)) for node, question in asked]
+            answers = [(node, self._open(node, each, windows, now_s)) for node, each in asked]
             if self._lines and not is_filling:
                 answers += self._take_turns(now_s)
         for (node, _), line in self._lines.items():
@@ -73,8 +77,12 @@ class Questions:
             since_ms = now_s * 1000 - question.within_ms
             last = {row.link: row for row in reversed(named)}.values()
             found = [_copy(row) for row in last if _may_have_run(row, since_ms)]
-            answers.append((node, Copies(question.ref, found)))
-            searches += _SEARCHES_A_QUESTION + len(links[node])
+            needs = question.needs.items()
+            is_behind = any(
+                beyond(need, self._reach(link), Topic.ADMISSIONS) for link, need in needs
+            )
+            answers.append((node, Copies(question.ref, found, is_behind=is_behind)))
+            searches += _SEARCHES_A_QUESTION * (1 + len(needs)) + len(links[node])
         return answers
 
     def _links_by_node(self) -> dict[str, list[str]]:
@@ -85,12 +93,49 @@ class Questions:
                 links[end].append(link)
         return links
 
-    def _open(self, node: str, question: AskOpen, windows: dict[str, list[Window]]) -> Copies:
+    def _reach(self, link: str) -> Reach:
+        found = self._store.db.find(tables.NOTES, [(tables.KNOWN, 0, link)])
+        return next((decode_known(tables.Note._make(note).data).reach for note in found), {})
+
+    def _unfinished(self, question: AskOpen, since_ms: int) -> list[Record]:
+        where = f"WHERE link = ? AND {tables.UNFINISHED} ORDER BY phase, admitted_ms DESC"
+        found = self._store.db.select(
+            tables.ORDERS, f"{where} LIMIT {_MAX_UNFINISHED}", question.link
+        )
+        records, size = [], 0
+        for row in map(Row._make, found):
+            series, ordinal = rows.number_in(row.request)
+            is_lost = ordinal > question.ordinals.get(series, 0) and _may_have_run(row, since_ms)
+            if is_lost and (size := size + len(row.record)) < MAX_LINE_BYTES // 4:
+                records.append(rows.record_of(row))
+        return records
+
+    def _lost_names(self, link: str, through_ms: int, since_ms: int) -> bytes:
+        """The newest come first. An order that ran for over a day is left out."""
+        names: list[str] = []
+        first = since_ms // HOUR_MS - HOURS_A_DAY
+        if first <= (last := through_ms // HOUR_MS + 1):
+            found = self._store.db.run(
+                "SELECT name FROM orders WHERE link = ? AND hour BETWEEN ? AND ?"
+                f" AND name NOT LIKE ? ORDER BY admitted_ms DESC LIMIT {MAX_LOST_NAMES}",
+                *(link, first, last, f"%{MADE_UP}%"),
+            )
+            names = [name for (name,) in found]
+        return b"".join(map(name_digest, names))
+
+    def _open(
+        self, node: str, question: AskOpen, windows: dict[str, list[Window]], now_s: int
+    ) -> Copies:
         answer = Copies(question.ref, [], [])
         if node not in ends_of(question.link):
             return answer
-        kept = news_among(windows[question.link] if question.wants_windows else (), {})
-        answer.windows = tuple(sorted(kept, key=lambda each: each.end_ms)[-MAX_WINDOWS:])
+        if question.reach is not None:
+            kept = news_among(windows[question.link], {})
+            answer.windows = tuple(sorted(kept, key=lambda each: each.end_ms)[-MAX_WINDOWS:])
+            answer.reach, since_ms = self._reach(question.link), now_s * 1000 - question.within_ms
+            answer.unfinished = self._unfinished(question, since_ms)
+            if lost := beyond(answer.reach, question.reach, Topic.ADMISSIONS):
+                answer.lost_names = self._lost_names(question.link, latest_ms(lost), since_ms)
         for order in question.orders:
             hour = NO_HOUR if order.hour is None else order.hour
             for row in self._store.named(order.name, [question.link]):
@@ -102,7 +147,7 @@ class Questions:
 
 
 def _copy(row: Row) -> Copy:
-    return Copy(row.link, rows.record_of(row), row.phase != FINISHED)
+    return Copy(row.link, rows.record_of(row), row.phase != FINISHED, row.phase == LAPSED)
 
 
 def _may_have_run(row: Row, since_ms: int) -> bool:

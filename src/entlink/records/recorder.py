@@ -11,6 +11,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from entlink.model.milestones import Reach, joined
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
 from entlink.records import counts, feed, rows, tables, upkeep
@@ -57,6 +58,7 @@ class Recorder:
         self._rows: list[Row] = []
         self._notes: list[tuple[NoteKey, Entries]] = []
         self._spans: list[tuple[str, Span | OldUsage]] = []  # each after its node
+        self._reached: list[tuple[str, Reach]] = []  # each after its link
         self._lone: dict[str, dict[str, Span]] = {}  # by node and link
         self._repeats = Repeats()
         self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
@@ -195,6 +197,7 @@ class Recorder:
             self._notes += (each for each in said if self._is_own(node, each[0][2]))
             if isinstance(note, OldUsage) and self._is_own(node, note.link):
                 self._spans.append((node, note))
+        self._reached += (each for each in batch.reached if self._is_own(node, each[0]))
         for span in (span for span in batch.spans if self._is_own(node, span.link)):
             if span.needs_belief:
                 self._lone.setdefault(node, {})[span.link] = span
@@ -204,8 +207,8 @@ class Recorder:
     @contextmanager
     def _writing(self, now_s: int) -> Iterator[Writer]:
         """Each transaction stores all that was received, as its repeats have been left out."""
-        copies, notes, spans = self._rows, self._notes, self._spans
-        self._rows, self._notes, self._spans = [], [], []
+        copies, notes, spans, reached = self._rows, self._notes, self._spans, self._reached
+        self._rows, self._notes, self._spans, self._reached = [], [], [], []
         try:
             draft = self.store.draft(copies)
             with self.store.writing(now_s) as writer:
@@ -217,6 +220,9 @@ class Recorder:
                     elif self._add_span(known[each.link], node, each, now_s):
                         notes += counts.notes_of(each.link, each.counts)
                 writer.add_notes(notes)
+                known = writer.known(link for link, _ in reached)
+                for link, reach in reached:
+                    known[link].reach = joined(known[link].reach, reach)
                 yield writer
         except BaseException:
             self._repeats, self._lone, self._answered = Repeats(), {}, {}

@@ -12,6 +12,7 @@ from entlink.hardware.device import MIN_CUTOFF_NS, Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
+from entlink.model.milestones import Reach, joined
 from entlink.model.names import pair_prefix
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
@@ -29,6 +30,7 @@ from entlink.wire.station_messages import (
     Dropped,
     Herald,
     LinkHealth,
+    Reached,
     Remind,
     ToStation,
     Withdraw,
@@ -82,6 +84,8 @@ class Legacy:
     runs: list[int]
     finished: LastCounts
     """It has the grants of all those runs."""
+    reach: Reach
+    reach_since: int
 
 
 class Station:
@@ -128,6 +132,8 @@ class Station:
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = LastCounts(REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._measured, self._stored = StreamCounts(), StreamCounts()
+        self._reach: Reach = {}  # the last milestones that both ends' disks have had
+        self._reach_since = NEVER
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._runs = [self._run]  # those whose grants `_finished` has
         for channel in self.channels:
@@ -157,6 +163,9 @@ class Station:
                 self._sampled(end, message, now)
             elif isinstance(message, Remind):
                 self._remind(message.health, now)
+            elif isinstance(message, Reached):
+                self._reach = joined(self._reach, message.reach)
+                self._reach_since = min(self._reach_since, now)
         if self._hold_ends_at < NEVER and not (channel.backlog or self.channels[1 - end].backlog):
             lag_ns = min(2 * (now - self._hold_ends_at), _MOST_LAG_NS)
             self._lag_ns = max(lag_ns, self._lag_ns * 7 // 8)
@@ -215,11 +224,14 @@ class Station:
         """Call once this run has ended."""
         for stamp, grant in self._open.items():
             self._finished.put(stamp, grant.bound)
-        return Legacy(self._runs[-_REMEMBERED_RUNS:], self._finished)
+        return Legacy(
+            self._runs[-_REMEMBERED_RUNS:], self._finished, self._reach, self._reach_since
+        )
 
     def inherit(self, legacy: Legacy) -> None:
         """Call before this run has had any input."""
         self._runs, self._finished = [*legacy.runs, self._run], legacy.finished
+        self._reach, self._reach_since = legacy.reach, legacy.reach_since
 
     def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
@@ -228,7 +240,9 @@ class Station:
             self._finish(stamp, now)
         self._health, self.serve_at = None, now
         self._sampler.note_return(end, now)
-        if end == LEAD:  # Both its nodes may have come back with old disks.
+        # Both its nodes may have come back with old disks.
+        self.channels[end].send(Reached(self._reach, max(now - self._reach_since, 0)))
+        if end == LEAD:
             self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
 

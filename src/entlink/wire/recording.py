@@ -21,6 +21,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 from msgspec import Struct, field, msgpack
 
+from entlink.model.milestones import Reach
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.time import NEVER
 from entlink.model.windows import Window
@@ -228,6 +229,8 @@ class Copy(Struct, frozen=True, array_like=True):
     """For a row that keeps only columns, one that is rebuilt from those will do."""
     is_open: bool
     """Whether it has only ever come as open."""
+    has_lapsed: bool = False
+    """It has, and its link no longer has it."""
 
 
 class Copies(_Message):
@@ -241,6 +244,13 @@ class Copies(_Message):
     windows: tuple[Window, ...] = ()
     is_busy: bool = False
     """The store has not looked, as it has too many look-ups, or is filling."""
+    reach: Reach = {}
+    """The link's milestones that the store has, if `AskOpen` has those of the disks."""
+    unfinished: list[Record] = []
+    lost_names: bytes = b""
+    """If the disks lack admissions, the `name_digest` of recent orders with IDs of their own."""
+    is_behind: bool = False
+    """The store lacks milestones that `AskName` needs, so it may lack the order too."""
 
 
 class Reply(_Message):
@@ -290,6 +300,8 @@ class Batch(_Message, Generic[_R, _N]):
     """All of the worker's links, with the removed ones. It comes first, and after each change."""
     can_wait: bool = False
     """It needs no `Stored` of its own, which would only wake the node."""
+    reached: list[tuple[str, Reach]] = []
+    """By link, safe milestones. The store has been sent all the news that they follow."""
 
 
 class OpenOrder(Struct, frozen=True, array_like=True):
@@ -305,8 +317,15 @@ class AskOpen(_Message):
     ref: int
     link: str
     orders: list[OpenOrder]
-    wants_windows: bool = False
-    """Also give the link's windows, or the `MAX_WINDOWS` that end last."""
+    reach: Reach | None = None
+    """The disks' milestones come with the last part of a question, which is about the whole link.
+
+    Also give the link's windows, or the `MAX_WINDOWS` that end last.
+    """
+    within_ms: int = 0
+    """As for `AskName`."""
+    ordinals: dict[int, int] = {}
+    """With `reach`: by series, the disks' last order. Also give any later, unfinished ones."""
 
 
 class AskName(_Message):
@@ -318,6 +337,8 @@ class AskName(_Message):
     """Leave out an order that ended longer ago than this, as its name may have been used again."""
     asker: str = ""
     """The application, which takes turns with the others."""
+    needs: dict[str, Reach] = {}
+    """By link, the milestones of admissions that its disks have lost."""
 
 
 class Query(_Message):

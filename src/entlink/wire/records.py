@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from entlink.model.limits import MAX_REPLACED_HOLDERS
+from entlink.model.milestones import Reach
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
@@ -509,10 +510,20 @@ class WindowsChanged(Struct, frozen=True, array_like=True, tag=120):
     """The names of some whose time is over, and whose places are needed."""
 
 
+class Milestone(Struct, frozen=True, array_like=True, tag=124):
+    """The lead sets one after some news. Either end adds those whose loss it has dealt with."""
+
+    reach: Reach
+    is_urgent: bool = True
+    """Otherwise it waits for a sync that another fact needs, or for the next flush."""
+
+
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
 TicketFact = TicketBook | BookAddressed | BooksClosed | Doubts
-Fact = OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact | WindowsChanged
+Fact = (
+    OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact | WindowsChanged | Milestone
+)
 
 
 class Uncopied(Struct, frozen=True, array_like=True):
@@ -584,3 +595,4 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     origins: tuple[int, ...] = ()
     """The first lineage of each history that it has merged, which outlasts `ancestry`."""
     found: Found | None = None
+    reach: Reach = {}

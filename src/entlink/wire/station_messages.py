@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
+from entlink.model.milestones import Reach
 from entlink.model.physics import MAX_LOSS, Evidence, Measurements
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
@@ -122,6 +123,16 @@ class Totals(Struct, frozen=True, array_like=True, tag=20):
     are_stored: bool = False
 
 
-ToStation = Arm | Withdraw | Remind | Sampled
-FromStation = Herald | Dropped | Abandoned | Counted | BatchMeasured | LinkHealth | Sample | Totals
+class Reached(Struct, frozen=True, array_like=True, tag=21):
+    """Milestones that both disks have had. The station says all of its own as a session starts."""
+
+    reach: Reach
+    for_ns: int = 0
+    """For how long the station has had any."""
+
+
+ToStation = Arm | Withdraw | Remind | Sampled | Reached
+FromStation = (
+    Herald | Dropped | Abandoned | Counted | BatchMeasured | LinkHealth | Sample | Totals | Reached
+)
 """Each end passes a `Sample` on to its device, and `Sampled` back."""

@@ -216,6 +216,17 @@ class WindowAsked(_ByApplication):
     reason: str | None = None
 
 
+class StoreStep(_Record):
+    """What a record store did. It has `answered` a node's question about a link's disks."""
+
+    t: Nanoseconds
+    store: str
+    step: Literal["started", "stopped", "answered", "held", "held_ending"]
+    link: str = ""
+    subject: str = ""
+    """The node that it answered, or the window that it now holds, or holds as ended."""
+
+
 Ending = Literal["returned", "refused", "unanswered", "given_up"]
 
 
@@ -378,7 +389,7 @@ OrderRecord = (
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
     | Arrived | Timed | CpuLoad | Configured | Sharing | TicketsInDoubt | Waited | OrderRecord
-    | WindowAsked
+    | WindowAsked | StoreStep
 )  # fmt: skip
 
 

@@ -94,7 +94,7 @@ class Cluster:
             for name in map("recorder.{}".format, range(stores))
         ]
         for recorder in self.recorders:
-            recorder.has_twin = stores > 1
+            recorder.has_twin, recorder.record = stores > 1, self.history.append
         self._build(applications, policy, retention_s, checkpoint_bytes, processor)
         self._configs = {name: node.config for name, node in self.nodes.items()}
         clients = (*self.applications.values(), *self._operators.values())

@@ -5,6 +5,9 @@ from collections.abc import Callable, Mapping
 from hashlib import sha256
 from random import Random
 
+from msgspec.structs import replace
+
+from entlink.lab.audit.records import StoreStep
 from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.process import Process, Turn
@@ -52,7 +55,10 @@ class RecorderProcess(Process):
         """New stores are in step, and one that has stopped is so only after `take_from`."""
         self.watch: Callable[[NodeProcess, Batch], None] = lambda *_: None
         """It sees each batch as it is read."""
+        self.record: Callable[[StoreStep], None] = lambda _: None
         self.core: Recorder
+        self._asked: dict[int, str] = {}  # by `ref`, the link of a question about its disks
+        self._held: list[StoreStep] = []  # by the next commit
         self._nodes = nodes
         self._streams: dict[VirtualStream, tuple[str, NodeProcess]] = {}
         self._partial: dict[VirtualStream, bytes] = {}
@@ -112,11 +118,13 @@ class RecorderProcess(Process):
 
     def _boot(self) -> None:
         self.core, self._commit_at = Recorder(self.store), NEVER
+        self.record(StoreStep(self.loop.now, self.name, "started"))
         if self._awaits_twin:
             self.core.await_twin()
 
     def _die(self) -> None:
-        self._awaits_twin = self.has_twin
+        self._awaits_twin, self._asked, self._held = self.has_twin, {}, []
+        self.record(StoreStep(self.loop.now, self.name, "stopped"))
         for stream in list(self._streams):
             self._hang_up(stream)
 
@@ -134,12 +142,24 @@ class RecorderProcess(Process):
             assert not isinstance(message, recording.Denied | recording.Query), message
             if isinstance(message, recording.Batch):
                 self.watch(self._streams[stream][1], message)
+                self._note_windows(message)
+            elif isinstance(message, recording.AskOpen) and message.reach is not None:
+                self._asked[message.ref] = message.link
             self.core.receive(self._streams[stream][0], message)
             if self.now() < self._hurries_until and getattr(message, "links", None):
                 self.loop.call_at(self.loop.now + _POLL_NS, self.post, self._hurry)
             self._commit_at = min(self._commit_at, self.now() + COMMIT_NS)
 
+    def _note_windows(self, batch: Batch) -> None:
+        for note in (each for each in batch.notes if isinstance(each, recording.WindowNote)):
+            self._held += (
+                StoreStep(0, self.name, "held_ending" if w.ended else "held", note.link, w.name)
+                for w in note.windows
+            )
+
     def _tell(self, node: str, message: recording.FromRecorder) -> None:
+        if isinstance(message, recording.Copies) and (link := self._asked.pop(message.ref, "")):
+            self.record(StoreStep(self.loop.now, self.name, "answered", link, node))
         for stream, (name, _) in self._streams.items():
             if name == node:
                 stream.write(self, recording.line_of(message))
@@ -152,6 +172,8 @@ class RecorderProcess(Process):
             try:
                 for node, reply in self.core.commit(self.wall_s):
                     self._tell(node, reply)
+                while self._held:
+                    self.record(replace(self._held.pop(), t=self.loop.now))
             except StoreError:  # The store has gone back, so the nodes must start over.
                 self._die()
                 self.store = Store(self.store.db, self.rng.getrandbits(62), self.store.max_bytes)

@@ -31,6 +31,7 @@ from entlink.link.tickets.shelf import Shelf
 from entlink.link.usage.counting import Counting
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
+from entlink.model.milestones import Reach, joined
 from entlink.model.names import ends_of, origin_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
@@ -50,6 +51,7 @@ from entlink.wire.records import (
     Forgotten,
     Found,
     Marks,
+    Milestone,
     Noted,
     OrderArchived,
     OrderOpened,
@@ -111,6 +113,8 @@ class Book(metaclass=Slotted):
         self.drains = Drains()
         self.shelf = Shelf()
         self.windows: dict[str, Window] = {}
+        self.reach: Reach = {}
+        self.lineage = 0
         self.untold = UntoldOrders(node)
         self.untold_copies = UntoldOrders(node)
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
@@ -124,7 +128,6 @@ class Book(metaclass=Slotted):
         self._link_of_order = link_of_order  # for every open order on this node
         self._filed_through = 0
         self._forgotten_through = 0
-        self._lineage = 0
         self._ancestry: tuple[int, ...] = ()
         self._origins: tuple[int, ...] = ()
 
@@ -132,8 +135,8 @@ class Book(metaclass=Slotted):
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         forgotten = min(forgotten, self.lacks.opened_after)
-        past = self._lineage, self._ancestry, self.noisy, self._origins
-        return Marks(self.epoch, self._filed_through, forgotten, *past, found=self.found)
+        past = self.lineage, self._ancestry, self.noisy, self._origins
+        return Marks(self.epoch, self._filed_through, forgotten, *past, self.found, self.reach)
 
     @property
     def strays(self) -> tuple[StrayVerdict, ...]:
@@ -272,6 +275,8 @@ class Book(metaclass=Slotted):
                 for name in dropped:
                     self.windows.pop(name, None)
                 self.windows |= {each.name: each for each in news_among(windows, self.windows)}
+            case Milestone(reach):
+                self.reach = joined(self.reach, reach)
             case Drains():
                 self.drains = entry
             case TicketBook() | BookAddressed() | BooksClosed() | Doubts() | EpochClosed():
@@ -296,6 +301,7 @@ class Book(metaclass=Slotted):
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
                 if entry.found:
                     self.apply(entry.found)
+                self.reach = joined(self.reach, entry.reach)
                 self._origins = tuple(sorted({*self._origins, *entry.origins}))[:_MAX_ANCESTRY]
                 mine = self._ancestry
                 newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry
@@ -333,7 +339,7 @@ class Book(metaclass=Slotted):
 
     def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
         known = dict.fromkeys(filter(None, (lineage, *ancestry)))
-        self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]
+        self.lineage, self._ancestry = lineage or self.lineage, tuple(known)[:_MAX_ANCESTRY]
         self._origins = self._origins or self._ancestry[-1:]
 
     def _change(self, change: Change) -> LinkOrder | None:

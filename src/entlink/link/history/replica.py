@@ -45,6 +45,7 @@ from entlink.wire.records import (
     Found,
     Granted,
     Marks,
+    Milestone,
     Noted,
     Notes,
     OrderArchived,
@@ -69,7 +70,7 @@ _UNWATCHED = frozenset((Accepted, OrderArchived, Found))
 _FOLDED = frozenset((Accepted, Acked, Decided))
 _BRISK_SYNC_NS = 2 * MS
 _SYNCS_TO_SPARE = 32
-_Watched = OrderOpened | Epoch | Change | Removed | TicketFact | WindowsChanged
+_Watched = OrderOpened | Epoch | Change | Removed | TicketFact | WindowsChanged | Milestone
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
     OrderOpened: attrgetter("record.opened"),
@@ -431,7 +432,10 @@ class Replica:
             is_running = order and order.terms.is_resumable and not order.record.ended
             if is_running and fact.settled is None:
                 return False  # The fact that ends the order will make its losses safe too.
-        elif not isinstance(fact, Noted | TicketFact | WindowsChanged):
+        elif type(fact) is Milestone and not fact.is_urgent:
+            facts.unsafe.append((facts.count, 0, fact))
+            return False
+        elif not isinstance(fact, Noted | TicketFact | WindowsChanged | Milestone):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone

@@ -23,11 +23,12 @@ class Counting:
     def __init__(self) -> None:
         self.counts = Counts()
         """Those of the filed orders."""
-        self._last: Record | None = None
+        self.last: Record | None = None
+        """The last order that this process has admitted."""
 
     def number(self, record: Record) -> None:
         """The lead calls this for each new order, before anybody else has it."""
-        last, self._last = self._last, record
+        last, self.last = self.last, record
         if last and last.hour == record.hour and not (last.opened ^ record.opened) >> STAMP_BITS:
             record.after_first = record.opened - last.opened + last.after_first
             record.ordinal = last.ordinal + 1

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.rules import has_lost_nothing
+from entlink.link.milestones import Milestones
 from entlink.link.order import LinkOrder
 from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.counting import news_since
@@ -26,7 +27,7 @@ from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Marked, WantMark
-from entlink.wire.recording import Copies, OpenOrder, Span
+from entlink.wire.recording import AskOpen, Copies, Span
 from entlink.wire.records import Counts, Record
 from entlink.wire.usage import HOUR_MS
 
@@ -57,8 +58,9 @@ class Audience:
     """When to send them more."""
     totals_at: int = 0
     """When the refusals were last saved for them."""
-    ask_about_open: Callable[[str, list[OpenOrder], bool, TakeCopies], None] = lambda *_: None
-    """It asks every store about a link's orders, and perhaps windows, in place of any earlier."""
+    retention_ms: int = 0
+    ask_about_open: Callable[[AskOpen, TakeCopies], None] = lambda *_: None
+    """It puts the question to every store, in place of any earlier one about that link."""
 
 
 @dataclass(slots=True, eq=False)
@@ -95,6 +97,7 @@ class Coverage:
     def __init__(
         self,
         replica: Replica,
+        milestones: Milestones,
         channel: Channel,
         audience: Audience,
         alarms: Alarms,
@@ -109,6 +112,7 @@ class Coverage:
         self.is_removed = False
         """Whether the node's files lack the link."""
         self._replica, self._book = replica, replica.book
+        self._milestones = milestones
         self._channel = channel
         self._audience = audience
         self._alarms = alarms
@@ -116,6 +120,7 @@ class Coverage:
         self._marked_at = self._asked_at = -NEVER
         self._marked_facts = 0, 0
         self._owes_mark = False
+        self._has_skipped = True  # whether any news has gone uncopied since the last mark
         self._offset_ms = -NEVER  # of the lead's calendar from this node's clock, at most
         self._lead_offset_ms: int | None = None  # the same, at least, as a follower last heard it
         self._early_ms = NEVER  # the first mark of a calendar that has been set back
@@ -123,8 +128,13 @@ class Coverage:
 
     def new_session(self) -> None:
         self.unsafe.clear()
-        self.mark, self._news = None, {}
+        self.mark, self._news, self._has_skipped = None, {}, True
         self._marked_at = self._asked_at = self._offset_ms = -NEVER
+
+    @property
+    def has_copied_all(self) -> bool:
+        """Whether `records` has all the news of open orders that any milestone so far follows."""
+        return not (self._has_skipped or self.unsafe)
 
     def latest_ms(self, at: int) -> int:
         """The latest that the calendar showed at this time of the node's. It needs a `mark`."""
@@ -244,6 +254,7 @@ class Coverage:
             return False
         ms = self._time_ms(now)
         self._channel.send(Marked(ms, self._asked_at, pace, self._refused(ms)), pace)
+        self._milestones.follow_mark(now)
         self._take(Mark(ms, now, pace is Pace.URGENT, is_echoed=False), 0, now)
         return True
 
@@ -261,7 +272,8 @@ class Coverage:
         self._note(mark, passage_ms, now)
         if self._book.open:  # The peer may have a recorder, even if this end has none.
             replica.make_safe(is_urgent=mark.is_urgent)
-        if self._audience.is_present and len(self.unsafe) < 2 * _MAX_UNSAFE:
+        self._has_skipped = not self._audience.is_present or len(self.unsafe) >= 2 * _MAX_UNSAFE
+        if not self._has_skipped:
             records = {order: _encode(order.record) for order in self._book.open.values()}
             mark.counts = self._book.counting.with_open(order.record for order in records)
             self.unsafe.append(_Copies(replica.facts if records else (0, 0), records, mark))
@@ -304,6 +316,7 @@ class Coverage:
             ms = offset_ms + max(now - ANSWER_PATIENCE_NS, self._marked_at) // MS
         self._note(mark := Mark(ms, now, is_urgent, is_echoed=True, is_alone=True), passage_ms, now)
         self.unsafe.clear()
+        self._has_skipped = True
         if self._audience.is_present:
             records = {}
             for order in self._book.open.values():
@@ -331,7 +344,7 @@ class Coverage:
 
     # Copying
 
-    def review(self, order: LinkOrder) -> None:
+    def review(self, order: LinkOrder, now: int) -> None:
         """Old disks could undo its verdict, losses and seats, so those go at once.
 
         An order that was fulfilled within a deadline of 1 s can wait, as a stored one does.
@@ -345,13 +358,16 @@ class Coverage:
         if news == self._news.get(order, _NO_NEWS) or self._replica.state is not SERVING:
             return
         self._news[order] = news
-        self._replica.make_safe(is_urgent=True)
+        if self._audience.is_expected:
+            self._replica.make_safe(is_urgent=True)
+        self._has_skipped |= not self._audience.is_present
         if self._audience.is_present:
             if len(self.unsafe) < _MAX_UNSAFE or self.unsafe[-1].mark:
                 self.unsafe.append(_Copies((0, 0), {}))
             copies = self.unsafe[-1]
             copies.facts, copies.records[order] = self._replica.facts, _encode(record)
             self.take_safe()
+        self._milestones.follow_outcome(record, now, can_wait=_is_whole(record))
 
     def take_safe(self) -> None:
         """Call when either disk has more."""

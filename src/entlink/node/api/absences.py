@@ -61,7 +61,7 @@ def answer(
         assert link is not None
         if link.end.book.has(name) and not connection.closed:  # It has come meanwhile.
             links.parking.handle(connection, request, now, arrived)
-        elif found and found.peer == request.peer and _is_resumed(found.order, connection, request):
+        elif found and _is_resumed(found, connection, request):
             connection.send(link.last_words.outcome(connection, found.order, request.claim))
         elif in_doubt := link.doubts.status(connection, name):
             in_doubt.claim = unknown.claim
@@ -70,13 +70,16 @@ def answer(
             connection.send(unknown)
 
     if link and may_exist and not link.end.book.has(name):
-        ask_stores(links, clients, connection, request, stores_said, now)
+        ask_stores(links, clients, connection, request.order, request.peer, stores_said, now)
     else:
         connection.send(unknown)
 
 
-def _is_resumed(order: LinkOrder, connection: ClientConnection, request: Resume) -> bool:
-    submitted = request.submitted
+def _is_resumed(found: Recalled, connection: ClientConnection, request: Resume) -> bool:
+    """One that was open when its disks were lost still awaits its holder's own verdict."""
+    order, submitted = found.order, request.submitted
+    if found.peer != request.peer or not found.is_decided:
+        return False
     is_placed = submitted is None or is_placing(order.record, connection.client, submitted)
     return is_placed and is_about(order, request) and order.app == connection.app
 
@@ -135,7 +138,7 @@ def deny_cancel(
         else:
             connection.send(unasked(["a record store"], request.ref) if is_unsure else denial)
 
-    ask_stores(links, clients, connection, request, stores_said, now)
+    ask_stores(links, clients, connection, request.order, request.peer, stores_said, now)
 
 
 def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:

@@ -6,7 +6,7 @@ from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
-from entlink.node.api.recorded import Recalled, ask_stores, has_unasked_terms
+from entlink.node.api.recorded import Recalled, ask_stores, has_unasked_terms, status_of
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -59,15 +59,15 @@ def answer_look_up(
     def then(now: int) -> None:
         found = look_up(links, clients, connection, request, now)
         if _is_unknown(found):
-            ask_stores(links, clients, connection, request, stores_said, now)
+            ask_stores(links, clients, connection, request.order, request.peer, stores_said, now)
         else:
             connection.send(_or_in_doubt(links, clients, connection, found))
 
     def stores_said(recorded: Recalled | None, is_unsure: bool, now: int) -> None:
         found = look_up(links, clients, connection, request, now)
-        if _is_unknown(found) and recorded:
-            found = _recorded(recorded, request.ref)
-        elif _is_unknown(found) and is_unsure:
+        if _is_unknown(found) and recorded and recorded.state != "running":
+            found = status_of(clients.config.name, recorded, request.ref)
+        elif _is_unknown(found) and (recorded or is_unsure):
             found = Status(request.order, "catching_up", request.ref)
         connection.send(_or_in_doubt(links, clients, connection, found))
 
@@ -143,16 +143,6 @@ def _or_in_doubt(
 
 def _is_unknown(found: Status | Error) -> bool:
     return isinstance(found, Status) and found.state == "unknown" and not found.refusal
-
-
-def _recorded(recorded: Recalled, ref: int) -> Status:
-    peer, order, state, reason = recorded
-    record, ticket = order.record, order.record.ticket
-    found = Status(order.name, state, ref, reason, False, peer, ticket.receiver)
-    found.terms, found.chance, found.opened = ticket.terms, record.chance, _opened(record)
-    found.committed, found.doubted = record.committed, record.both_ends_restarted
-    found.acknowledged = record.cursors[0].through, record.cursors[1].through
-    return found
 
 
 def _opened(record: Record) -> int:

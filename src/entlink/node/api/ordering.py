@@ -8,6 +8,7 @@ from entlink.model.orders import Cause, Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
+from entlink.node.api.repeats import answer_repeat
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -49,6 +50,9 @@ class Ordering:
         elif links.unverified or links.copying:
             peers = links.peers_that_may_have(name).union(unchecked)
             unchecked = tuple(sorted(peers - {request.peer}))
+        may_be_lost = end.third_copy.has_lost_orders and not is_made_up
+        if may_be_lost and end.third_copy.may_repeat_unseen(now):
+            unchecked = tuple(sorted({*unchecked, request.peer}))
         if withheld := request.withheld or 0:
             link.tally.count_withheld(connection.app, withheld)
         if used_on and end.replica.caught_up and (order := end.book.find(name)):
@@ -72,6 +76,8 @@ class Ordering:
         ):
             # Two lost disks may have had the first try, so any answer could contradict them.
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
+        elif may_be_lost and end.third_copy.may_have_lost(name):
+            answer_repeat(links, self._clients, link, connection, request, ticket, now)
         elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
         elif request.called is not None and links.waiting.is_cancelled(connection, request, now):

@@ -8,13 +8,15 @@ from entlink.link import stages
 from entlink.link.history import rules
 from entlink.link.history.owners import Owners
 from entlink.link.order import LinkOrder
-from entlink.model.names import ends_of, may_name_an_order, origin_of
+from entlink.model.names import ends_of, link_name, may_name_an_order, origin_of
 from entlink.model.orders import Reason
 from entlink.model.time import SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.links import NodeLinks
-from entlink.wire.client_messages import Cancel, LookUp, Resume, State
+from entlink.node.recording.service import Found
+from entlink.node.service.status import described
+from entlink.wire.client_messages import State, Status
 from entlink.wire.recording import Copy
 from entlink.wire.records import RECEIVER
 
@@ -27,42 +29,54 @@ class Recalled(NamedTuple):
     state: State
     reason: Reason | None
 
+    @property
+    def is_decided(self) -> bool:
+        """Otherwise the order was open when its disks were lost."""
+        return self.order.record.verdict is not None or self.state == "failed"
+
 
 def ask_stores(
     links: NodeLinks,
     clients: Clients,
     connection: ClientConnection,
-    request: LookUp | Resume | Cancel,
+    name: str,
+    peer: str | None,
     then: Callable[[Recalled | None, bool, int], None],
     now: int,
 ) -> None:
     """`then` gets the name's last order if this client may see it, and the time, perhaps at once.
 
-    Its second argument says that no store has answered, and that they are too busy for this
-    application, or that this node has lost orders.
+    Its second argument says that the stores have not ruled out a later one.
     """
     since, node = now - clients.config.retention_s * SECOND, clients.config.name
     doubted_at = max([links.inquiries.started_at, *(link.end.replica.cold_at for link in links)])
-    if (
-        not links.recording.has_stores
-        or doubted_at <= since
-        or not may_name_an_order(request.order)
-    ):
+    if not links.recording.has_stores or doubted_at <= since or not may_name_an_order(name):
         then(None, False, now)
         return
-    has_lost = any(
+    ends = [link.end for link in links if origin_of(name) in (node, link.end.config.peer)]
+    lossy = (end for end in ends if end.third_copy.lost_admissions(now))
+    needs = {end.link: end.third_copy.needs_of_store(now) for end in lossy}
+    may_have_lost = any(
         end.replica.lost_at > since
+        or end.link in needs
         or (end.config.is_peer_gone and not end.book.epoch)
-        or end.tickets.doubt_of(request.order)  # Two old disks may lack one that is billed.
-        for end in (link.end for link in links)
-        if origin_of(request.order) in (node, end.config.peer)
+        or end.tickets.doubt_of(name)  # Two old disks may lack one that is billed.
+        or (end.replica.cold_at > since and end.third_copy.is_unwitnessed)
+        for end in ends
     )
 
-    def answered(copies: list[Copy] | None, is_busy: bool, now: int) -> None:
-        found = _last(clients, connection, request.peer, copies) if copies else None
-        then(found, (has_lost or is_busy) and copies is None, now)
+    def answered(found: Found, now: int) -> None:
+        last = _last(clients, connection, peer, found.copies) if found.copies else None
+        then(last, not found.is_whole, now)
 
-    links.recording.find(request.order, connection.app, answered, now, asks_all=has_lost)
+    links.recording.find(name, connection.app, answered, now, needs if may_have_lost else None)
+
+
+def status_of(node: str, recalled: Recalled, ref: int | None) -> Status:
+    peer, order, state, reason = recalled
+    found = described(link_name(node, peer), peer, order, state, reason, ref)
+    found.opened = 0 if order.record.is_restored else found.opened
+    return found
 
 
 def has_unasked_terms(order: LinkOrder) -> bool:
@@ -82,10 +96,12 @@ def _last(
     same = [c for c in named if (c.link, c.record.opened) == (last.link, last.record.opened)]
     record = reduce(rules.merge, (copy.record for copy in same))
     state, reason = stages.report(record, record.verdict, is_open=all(c.is_open for c in same))
+    if state == "running" and any(copy.has_lapsed for copy in same):
+        state, reason = "unconfirmed", Reason.HISTORY_LOST
     order = owners.label(LinkOrder.at(node, record))
     is_visible = clients.is_operator(connection) or (
         order.app == connection.app and not has_unasked_terms(order)
     )
-    if not is_visible or state == "running" or (record.verdict and record.verdict.refused):
+    if not is_visible or (record.verdict and record.verdict.refused):
         return None
     return Recalled(min({*ends_of(last.link)} - {node}), order, state, reason)

@@ -9,13 +9,16 @@ from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
 from hmac import compare_digest
+from typing import NamedTuple
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.host import Host
 from entlink.link.usage.coverage import TakeCopies
 from entlink.model.config import NodeConfig
+from entlink.model.milestones import Reach
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -34,7 +37,6 @@ from entlink.wire.recording import (
     Founded,
     Hello,
     Hurry,
-    OpenOrder,
     Query,
     Reply,
     Stored,
@@ -50,6 +52,12 @@ _ORDERS_A_QUESTION = 8
 """So many records fit one line, even if each has a full window of unsaved pairs."""
 
 _log = logging.getLogger("entlink.records")
+
+
+class Found(NamedTuple):
+    copies: list[Copy]
+    is_whole: bool
+    """Whether the answers rule out any other order of that name."""
 
 
 @dataclass(slots=True)
@@ -95,6 +103,7 @@ class Recording:
         self._backlogs.configure(stores)
         self._note_new_links()
         self._host.audience.is_expected = bool(stores)
+        self._host.audience.retention_ms = round(config.retention_s * 1000)
         if stores and not self._is_named:
             self._is_named = True
             self._host.log.ledger.name_writer(self._host.new_run())
@@ -246,14 +255,14 @@ class Recording:
         self,
         name: str,
         app: str,
-        then: Callable[[list[Copy] | None, bool, int], None],
+        then: Callable[[Found, int], None],
         now: int,
-        *,
-        asks_all: bool,
+        needs: dict[str, Reach] | None,
     ) -> None:
-        """As `ask`, but for the last orders of this name that any store has, or all.
+        """As `ask`, but for the last orders of this name that the stores have.
 
-        `then` also hears whether a store, or this application's line, was too busy.
+        With `needs`, orders may be lost. Then only a store that has those milestones can rule one
+        out, or all stores together if there are none.
         """
         said: list[Copies] = []
 
@@ -261,20 +270,26 @@ class Recording:
             said.extend([answer] if isinstance(answer, Copies) else [])
             answers = [each for each in said if not each.is_busy]
             own = [c for each in answers for c in each.found if self.has_link(c.link)]
-            if is_last or (own and not asks_all):
+            if needs is None:
+                is_whole = bool(answers) or not said
+            elif needs:
+                is_whole = any(not each.is_behind for each in answers)
+            else:
+                is_whole = len(answers) >= len(self._stores)
+            if is_last or (own and needs is None):
                 self._questions.withdraw(question.ref)
-                then(own if answers else None, len(answers) < len(said), now)
-            elif answers and not asks_all:
+                then(Found(own, is_whole), now)
+            elif answers and is_whole:
                 self._questions.shorten(question.ref, now + _TWIN_NS)
                 self._host.audience.wake_at = now
 
-        within_ms = round(self._clients.config.retention_s * 1000)
-        question = AskName(self._host.new_run(), name, within_ms, app)
+        within_ms = self._host.audience.retention_ms
+        question = AskName(self._host.new_run(), name, within_ms, app, needs or {})
         stores = sorted({caller.store for caller in self._greeted()})
         if not self._questions.has_room(app):
-            then(None, True, now)
+            then(Found([], False), now)
         elif not self._ask(question, stores, answered, now + _LOOK_UP_NS):
-            then(None, False, now)
+            then(Found([], needs is None), now)
 
     def _ask(
         self,
@@ -288,10 +303,9 @@ class Recording:
             self._host.audience.wake_at = min(self._host.audience.wake_at, until)
         return bool(stores)
 
-    def _ask_about_open(
-        self, link: str, orders: list[OpenOrder], wants_windows: bool, take: TakeCopies
-    ) -> None:
+    def _ask_about_open(self, whole: AskOpen, take: TakeCopies) -> None:
         """A store that is away is asked when it is back."""
+        link, orders = whole.link, whole.orders
 
         def answered(ref: int, answer: Answer | None, is_last: bool, now: int) -> None:
             if is_last:
@@ -303,9 +317,10 @@ class Recording:
         for ref in self._about_open.get(link, ()):
             self._questions.withdraw(ref)
         self._about_open[link] = unanswered = set[int]()
-        for start in range(0, len(orders) or wants_windows, _ORDERS_A_QUESTION):
+        for start in range(0, len(orders) or whole.reach is not None, _ORDERS_A_QUESTION):
             some = orders[start:][:_ORDERS_A_QUESTION]
-            question = AskOpen(self._host.new_run(), link, some, wants_windows and not start)
+            reach = whole.reach if start + len(some) == len(orders) else None
+            question = replace(whole, ref=self._host.new_run(), orders=some, reach=reach)
             unanswered.add(question.ref)
             self._questions.ask(question, self._stores, partial(answered, question.ref), NEVER)
 

@@ -13,6 +13,7 @@ from entlink.link.order import LinkOrder
 from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.coverage import Mark, Told
 from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.milestones import Reach
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import Spool
 from entlink.wire.notes import parts_of
@@ -41,6 +42,7 @@ class _Sent:
     """The last `Hurry` that a mark has followed."""
     told: Told = field(default_factory=Told)
     has_windows: bool = False
+    reach: Reach | None = None
 
 
 class _Hurry(NamedTuple):
@@ -171,7 +173,18 @@ class Shipment:
                 self._add_hurried(batch, end, sent, now)
             if end.coverage.mark is not sent.mark:
                 size += self._add_span(batch, end, sent, now)
+            if end.milestones.safe is not sent.reach:
+                size += self._add_reach(batch, end, sent)
         return size
+
+    def _add_reach(self, batch: Batch[Raw, Raw], end: End, sent: _Sent) -> int:
+        """A milestone waits until the store has been sent all the news before it."""
+        has_windows = sent.has_windows and not end.replica.has_unsafe(WindowsChanged)
+        if not (has_windows and end.coverage.has_copied_all):
+            return 0
+        sent.reach = end.milestones.safe
+        batch.reached.append((end.link, sent.reach))
+        return 24 * len(sent.reach)
 
     def _add_windows(self, batch: Batch[Raw, Raw], end: End, sent: _Sent) -> int:
         """Their notes expire long before they do, and the store may have lost those."""

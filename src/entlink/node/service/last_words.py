@@ -97,7 +97,7 @@ class OwedReports:
         """If it `has_gap`, it moves the client past the pairs that it has not had."""
         end, record = self._end, order.record
         state, reason = stages.report(record, record.verdict, is_open=False)
-        found = described(end, order, state, reason, None)
+        found = described(end.link, end.config.peer, order, state, reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder.client
         found.reading, found.claim = not found.holding, claim
         if has_gap:

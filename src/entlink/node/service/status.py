@@ -18,7 +18,7 @@ def outcome(end: End, order: LinkOrder) -> tuple[State, Reason | None]:
 def status(
     end: End, order: LinkOrder, now: int, *, ref: int | None = None, holding: bool = False
 ) -> Status:
-    found = described(end, order, *outcome(end, order), ref)
+    found = described(end.link, end.config.peer, order, *outcome(end, order), ref)
     found.holding, found.remaining_ms = holding, deadlines.remaining_ns(order, now) / MS
     is_unknown = order.expires is None or order.uncertainty_ns > 0
     found.guessed = is_unknown and found.state == "running"
@@ -26,16 +26,16 @@ def status(
 
 
 def described(
-    end: End, order: LinkOrder, state: State, reason: Reason | None, ref: int | None
+    link: str, peer: str, order: LinkOrder, state: State, reason: Reason | None, ref: int | None
 ) -> Status:
-    record, void = order.record, losses.void(end.link, order)
+    record, void = order.record, losses.void(link, order)
     return Status(
         order.name,
         state,
         ref,
         reason,
         False,
-        end.config.peer,
+        peer,
         record.ticket.receiver,
         record.ticket.terms,
         order.bases,
@@ -43,7 +43,7 @@ def described(
         0.0,
         max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
-        statements.own_losses(end.link, order, order.cursor.lost),
+        statements.own_losses(link, order, order.cursor.lost),
         void,
         doubted=record.both_ends_restarted,
         settled=record.settled.position,

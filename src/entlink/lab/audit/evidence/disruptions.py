@@ -13,6 +13,7 @@ from entlink.lab.audit.evidence.links import MS, SECOND, link_between
 from entlink.lab.audit.evidence.machines import Machines
 from entlink.lab.audit.evidence.noticing import after_seeing
 from entlink.lab.audit.evidence.spells import Interval, Spells
+from entlink.lab.audit.evidence.stores import Stores
 from entlink.lab.audit.evidence.stories import EndStory, Story
 from entlink.lab.audit.evidence.truth import Truth
 from entlink.lab.audit.records import Fault
@@ -42,6 +43,7 @@ class Disruptions:
         self.started = clocks.estimate(history.started)
         self.ended = clocks.earliest(history.ended)
         self.machines = Machines(history, clocks)
+        self.stores = Stores(history, clocks)
         self.settings = history.settings
         self._history = history
         self._truth = truth
@@ -245,7 +247,10 @@ class Disruptions:
                 self._struck((node, "*"), STOPS_NODE, since, back) for node in ends
             ):
                 wait_ns = min(round(STORE_WAIT_SHARE * (deadline - back)), STORE_WAIT_NS)
-                yield back, back + wait_ns
+                stops = (start for node in ends for start, _ in self._spells_of(node, STOPS_NODE))
+                stopped = max((start for start in stops if start <= back), default=began)
+                answered = self.stores.answered_by(story.link, stopped, back)
+                yield back, max(min(back + wait_ns, answered), back)
 
     def unsteady(self, story: Story, since: int = -FOREVER, until: int = FOREVER) -> Spells:
         """When anything may have cost an order its pace. It is exact from `since` to `until`."""
@@ -345,12 +350,15 @@ class Disruptions:
         return self._are_disks_lost(story.link, self.clocks.earliest(stamp), by)
 
     def _are_disks_lost(self, link: str, since: int, by: int) -> bool:
+        return any(end >= since and start <= by for start, end in self._disk_losses(link))
+
+    def _disk_losses(self, link: str) -> Iterator[Interval]:
         a, b = (self._spells_of(node, LOSES_DISK) for node in link.split(":"))
         losses = list(product(a, b))
         for fault, gone in self._faults_on(link):
             if faults.removes_peer(fault):  # The end that it leaves has the only disk.
                 losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
-        return any(end >= since and start <= by for start, end in self._seconds(link, losses))
+        return self._seconds(link, losses)
 
     def has_had(self, link: str, actions: Collection[str]) -> bool:
         return any(fault.action in actions for fault, _ in self._faults_on(link))
@@ -358,9 +366,12 @@ class Disruptions:
     def times_of(self, link: str, actions: Collection[str]) -> Spells:
         return Spells(spell for fault, spell in self._faults_on(link) if fault.action in actions)
 
-    def may_have_forgotten(self, link: str) -> bool:
-        """Whether both disks were ever lost, or the only one that a removed peer had left."""
-        return self._are_disks_lost(link, -FOREVER, FOREVER)
+    def may_have_forgotten(self, link: str, since: int = -FOREVER, by: int = FOREVER) -> bool:
+        """Whether both disks were lost then, or the only one that a removed peer had left."""
+        return self._are_disks_lost(link, since, by)
+
+    def first_forgetting(self, link: str, since: int) -> int:
+        return min((a for a, b in self._disk_losses(link) if b >= since), default=FOREVER)
 
     def has_lost_both_disks(self, link: str) -> bool:
         a, b = (self._spells_of(node, LOSES_DISK) for node in link.split(":"))

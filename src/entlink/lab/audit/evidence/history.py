@@ -45,6 +45,8 @@ class History:
         self.sharing: list[tuple[int, records.Sharing]] = []
         self.windows: list[tuple[int, records.WindowAsked]] = []
         """Each with the origin of its clock."""
+        self.store_steps: list[tuple[int, records.StoreStep]] = []
+        """Each with its stamp."""
         self.arrivals: dict[str, list[Interval]] = {}
         """By node."""
         self.timings: list[records.Timed] = []
@@ -70,6 +72,7 @@ class History:
             records.Fault: self._fault,
             records.Sharing: lambda each: self.sharing.append((self._origin + each.t, each)),
             records.WindowAsked: lambda each: self.windows.append((self._origin, each)),
+            records.StoreStep: lambda each: self.store_steps.append((self._origin + each.t, each)),
             records.Arrived: self._arrived,
             records.Timed: self.timings.append,
             records.CpuLoad: lambda each: self.loads.append((self._origin, each)),

@@ -58,7 +58,7 @@ def check_windows(
     for origin, record in seen.windows:
         if link_between(record.node, record.peer) == link:
             by_name[record.window].append(_on_reference_clock(record, origin, disruptions))
-    if not by_name or disruptions.may_have_forgotten(link):
+    if not by_name:
         return
     lives = [life for each in by_name.values() for life in _life(link, each, disruptions, findings)]
     _check_room(link, physics, rights, lives, disruptions, findings)
@@ -84,16 +84,29 @@ def _life(
     since = min([each.t for each in had], default=_FOREVER)
     ended_by = min([each.t for each in had if each.state == "ended"], default=_FOREVER)
     cancelled_at = min([each.asked for each in asked if each.verb == "cancel"], default=_FOREVER)
+    first_asked = min(each.asked for each in asked)
     tries = [each.state for each in asked if each.verb == "reserve"]
     was_refused = tries.count("refused") == tries.count("asked") > 0
+
+    def is_forgotten(since: int, at: int, *, as_ended: bool) -> bool:
+        """Whether both disks were lost in between, and no store held what they had."""
+        is_held = disruptions.stores.held(link, name, at, as_ended=as_ended)
+        return not is_held and disruptions.may_have_forgotten(link, since, at)
+
     for each in asked:
         is_gone = each.state == "unknown" or (each.state, each.verb) == ("refused", "reserve")
         if is_gone and each.asked > since and each.reason not in ("id_in_use", "no_such_link"):
-            findings.violation(Kind.WINDOW_LOST, f"it was {each.state} after it was reserved", name)
+            if not is_forgotten(first_asked, each.t, as_ended=False):
+                why = f"it was {each.state} after it was reserved"
+                findings.violation(Kind.WINDOW_LOST, why, name)
         elif each.state == "reserved" and (each.asked > ended_by or each.verb == "cancel"):
-            findings.violation(Kind.WINDOW_REVIVED, "it held after it had ended", name)
+            if each.verb == "cancel" or not is_forgotten(first_asked, each.t, as_ended=True):
+                findings.violation(Kind.WINDOW_REVIVED, "it held after it had ended", name)
         elif each.state == "ended":
             is_due = each.reason == "cancelled" and cancelled_at < each.t
+            is_due |= each.reason == "history_lost" and disruptions.may_have_forgotten(
+                link, first_asked, each.t
+            )
             if not (is_due or _may_end(link, each.reason or "", each.terms, disruptions)):
                 findings.violation(Kind.WINDOW_LOST, f"it ended as {each.reason} in vain", name)
     if had and was_refused:
@@ -104,6 +117,11 @@ def _life(
         last_seen = max([each.asked for each in had if each.state == "reserved"], default=since)
         may_end = any(_may_end(link, why, terms, disruptions) for why in _CAUSES | _SPELLS)
         sure_until = min(cancelled_at, last_seen if may_end else _FOREVER)
+        if disruptions.may_have_forgotten(link, first_asked):  # It may lapse, and be reserved anew.
+            held, lost_at = disruptions.stores.held, disruptions.first_forgetting(link, first_asked)
+            sure_until = min(sure_until, max(lost_at, last_seen * held(link, name, lost_at)))
+            if not held(link, name, max(lost_at, ended_by), as_ended=True):
+                ended_by = _FOREVER
         yield _Life(name, terms, since, terms.starts, terms.ends, sure_until, ended_by)
 
 

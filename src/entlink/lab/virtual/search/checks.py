@@ -19,6 +19,7 @@ from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
 from entlink.lab.virtual.search.case import Case, CaseOrder
 from entlink.lab.virtual.search.draw import PATIENCE_S
 from entlink.lab.virtual.search.noise import usual_notice_s
+from entlink.lab.virtual.search.silences import silence_of_stores
 from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost
 from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of, pair_id
@@ -311,7 +312,10 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     kept = {each.order for each in answers if each.state == "fulfilled" and not may_expire}
     for answer in answers:
         detail = f"{answer.node} says that {answer.order} is {answer.state}"
-        if answer.state in ("running", "catching_up"):
+        is_unrecorded = silence_of_stores(case) and both_disks_lost(
+            case.strikes, links[answer.order]
+        )
+        if answer.state == "running" or (answer.state == "catching_up" and not is_unrecorded):
             yield Failure("order_leaked", detail)
         elif answer.state == "unknown" and answer.order in kept:
             yield Failure("archives_differ", f"{detail}, and its peer that it is fulfilled")

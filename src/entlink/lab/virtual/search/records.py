@@ -1,6 +1,7 @@
 """Holds the record stores to what the applications recorded, under jumping clocks and store faults.
 
-The first store is sound, as two old disks need one. The second fails in a way that the seed draws.
+The second store fails in a way that the seed draws. The first is sound, but two old disks need only
+one witness, so both may be silent if the station is spared.
 """
 
 from collections import Counter, defaultdict
@@ -19,6 +20,7 @@ from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
+from entlink.lab.virtual.search.silences import silence, silence_of_stores
 from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost, log_uniform
 from entlink.lab.virtual.search.tickets import wrong_bills
 from entlink.model.names import ends_of, link_name, origin_of
@@ -65,6 +67,9 @@ class RecordChecks:
             if rng.random() < 0.3:  # Only this spreads a case's orders over hours and days.
                 skews = cluster.nodes[rng.choice((request.node, request.peer))].skews_ns
                 cluster.at(request.at_s, skews.append, rng.choice((-30, -1, 1, 30)) * HOUR_NS)
+        if spell := silence_of_stores(case):
+            for recorder in cluster.recorders:
+                silence(cluster, recorder, *spell)
         if fault := store_fault(case):
             times = [each.at_s for each in case.requests] + [s.fault.at_s for s in case.strikes]
             at_s = max(rng.choice(times or [0]) + rng.uniform(-5, 5), 0)

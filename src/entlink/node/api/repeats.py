@@ -1,0 +1,44 @@
+"""A new order whose ID is that of one which only the record stores still have."""
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Reason
+from entlink.model.refusals import refusal
+from entlink.node.api.recorded import Recalled, ask_stores, status_of
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
+from entlink.node.service.placing import is_same_order
+from entlink.wire.client_messages import Order, Refused
+from entlink.wire.records import Ticket
+
+
+def answer_repeat(
+    links: NodeLinks,
+    clients: Clients,
+    link: ServedLink,
+    connection: ClientConnection,
+    request: Order,
+    ticket: Ticket,
+    now: int,
+) -> None:
+    """It gets the answer that a repeat gets from the disks, and never makes an order."""
+    name = ticket.name
+
+    def stores_said(found: Recalled | None, is_unsure: bool, now: int) -> None:
+        if found is None or found.state == "running":
+            if not (found or is_unsure):  # It has expired, so the next try is a new order.
+                link.end.third_copy.note_unused(name)
+            connection.send(Refused(name, refusal(Reason.CATCHING_UP)))
+        elif not is_same_order(found.order.record.ticket, _as_stored(ticket, found)):
+            connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
+        else:
+            connection.send(status_of(clients.config.name, found, None))
+
+    ask_stores(links, clients, connection, name, request.peer, stores_said, now)
+
+
+def _as_stored(ticket: Ticket, found: Recalled) -> Ticket:
+    """The row of a plainly fulfilled order does not say which window it used."""
+    return replace(ticket, window=found.order.record.ticket.window)

@@ -1,0 +1,216 @@
+"""What follows when the station or a record store shows that both of a link's disks are old."""
+
+import pytest
+
+from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.timing import Timing
+from entlink.model.orders import Reason, Terms
+from entlink.runtime.faults import Fault
+from entlink.wire import client_messages as wire
+from tests.support.bills import recorded_cluster
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart
+from tests.support.virtual import ONE_PAIR, audited, key, run_to_end
+from tests.support.windows import Desk, network
+from tests.virtual.test_open_outcomes import restart_applications
+from tests.virtual.test_third_copy import any_workers, heir_of, states
+
+
+def cancelled_after_a_copy(cluster, requester="a", receiver="b"):
+    order = acknowledged(cluster, requester, receiver, key(3000))
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    cluster.app(requester).cancel(order)
+    run_to_end(cluster, order)
+    cluster.run(1.1)
+    restart_applications(cluster)
+    return order, disks
+
+
+@ENDS
+@any_workers
+@pytest.mark.parametrize("store", ["down", "emptied", "restored"])
+def test_the_station_alone_keeps_a_failed_order_from_being_fulfilled(
+    requester, receiver, workers, store
+):
+    cluster = recorded_cluster(seed=1, timing=Timing(workers=workers))
+    cluster.run(3)
+    backup = (recorder := cluster.recorders[0]).backup()
+    order, disks = cancelled_after_a_copy(cluster, requester, receiver)
+    recorder.kill()
+    restart(cluster, disks)
+    if store != "down":
+        recorder.replace_store(backup if store == "restored" else None)
+        recorder.revive()
+    assert heir_of(cluster, order, requester, receiver) == ["unconfirmed: history_lost"]
+
+
+def test_running_ends_remind_a_station_that_has_restarted():
+    cluster = recorded_cluster(stores=0, seed=1)
+    order, disks = cancelled_after_a_copy(cluster)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.run(5)
+    restart(cluster, disks)
+    assert heir_of(cluster, order, "a", "b") == ["unconfirmed: history_lost"]
+
+
+def test_an_order_that_the_store_knows_no_more_of_carries_on():
+    cluster = recorded_cluster(seed=1)
+    idle = acknowledged(cluster, "a", "b", Terms.standing(1, 0.8, 20_000, 2, deadline_ms=100_000))
+    cluster.run(3)
+    cancelled, disks = cancelled_after_a_copy(cluster)
+    restart(cluster, disks)
+    cluster.run(7)
+    assert states(cluster, cluster.operator("a"), [cancelled]) == {"failed"}
+    assert states(cluster, cluster.operator("a"), [idle]) == {"running"}
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_without_a_store_windows_end_only_if_the_station_shows_lost_news(node, is_cancelled):
+    cluster = network(stores=1)
+    desk = Desk(cluster, node)
+    (window,) = desk.reserve().windows
+    cluster.run(0.1)
+    for end in "ab":
+        cluster.faults.schedule(Fault(cluster.now_s + 10, "rollback", end, 0.1, 9.9))
+    cluster.run(0.2)
+    if is_cancelled:
+        desk.cancel(window.name)
+    cluster.app(node).order("ab".replace(node, ""), ONE_PAIR)
+    cluster.run(9)
+    cluster.recorders[0].kill()
+    cluster.run(3)
+    assert [w.ended for w in desk.look_up(window.name)] == [
+        Reason.HISTORY_LOST if is_cancelled else None
+    ]
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    assert [w.ended for w in desk.look_up(window.name)] == [
+        Reason.CANCELLED if is_cancelled else None
+    ]
+    audited(cluster)
+
+
+def finished_after_a_copy(cluster, **options):
+    cluster.run(3)
+    disks, order = copy_disks(cluster), cluster.app("a").order("b", key(20), **options)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(12)
+    restart_applications(cluster)
+    return order, disks
+
+
+@pytest.mark.parametrize("are_empty", [False, True])
+@pytest.mark.parametrize("store", ["down", "paused", "emptied"])
+def test_a_look_up_takes_no_silent_or_emptied_store_for_proof(store, are_empty):
+    cluster = recorded_cluster(seed=1, retention_s=60)
+    order, disks = finished_after_a_copy(cluster)
+    recorder = cluster.recorders[0]
+    recorder.pause() if store == "paused" else recorder.kill()
+    restart(cluster, dict.fromkeys("ab") if are_empty else disks)
+    if store == "emptied":
+        recorder.replace_store()
+        recorder.revive()
+    cluster.run(10)
+    for node in "ab":
+        assert states(cluster, cluster.operator(node), [order]) == {"catching_up"}
+    assert cluster.app("a").ask(wire.Cancel, order=order.name).code == "busy"
+    cluster.run(60)
+    cluster.inject("kill", "*", for_s=0.1)  # The loss is no longer news.
+    cluster.run(3)
+    assert states(cluster, cluster.operator("a"), [order]) == {"unknown"}
+
+
+def test_a_look_up_waits_for_some_witness_after_a_restart_of_everything():
+    cluster = recorded_cluster(seed=1)
+    order, disks = finished_after_a_copy(cluster)
+    cluster.recorders[0].kill()
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    restart(cluster, disks)
+    cluster.run(10)
+    assert states(cluster, cluster.operator("a"), [order]) == {"catching_up"}
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    assert states(cluster, cluster.operator("a"), [order]) == {"fulfilled"}
+    assert cluster.operator("a").ask(wire.LookUp, order=order.name + "x").state == "unknown"
+
+
+def test_a_look_up_from_the_store_lists_the_voids():
+    cluster = recorded_cluster(seed=1)
+    order = acknowledged(cluster, "a", "b", Terms.standing(2, 0.8, 100, 25))
+    cluster.run(0.5)
+    cluster.inject("pause_app", "b", for_s=1)
+    run_to_end(cluster, order)
+    cluster.run(10)
+    before = [cluster.app(node).ask(wire.LookUp, order=order.name) for node in "ab"]
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(3)
+    after = [cluster.app(node).ask(wire.LookUp, order=order.name) for node in "ab"]
+    assert before[0].void and before[1].lost
+    assert [(s.void, s.lost) for s in after] == [(s.void, s.lost) for s in before]
+
+
+@ENDS
+@pytest.mark.parametrize("holder", ["gone", "runs", "runs while the store is away"])
+def test_an_order_that_was_open_on_lost_disks_is_not_denied(requester, receiver, holder):
+    cluster = recorded_cluster(seed=1)
+    order = acknowledged(cluster, requester, receiver, key(30_000, 3_000_000))
+    cluster.run(10)
+    if holder == "gone":
+        restart_applications(cluster)
+    if holder.endswith("away"):
+        cluster.recorders[0].kill()
+        cluster.at(cluster.now_s + 4, cluster.recorders[0].revive)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(12)
+    assert [row.outcome for row in bill(cluster).orders] == ["failed"]
+    for node in "ab":
+        found = cluster.app(node).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.reason) == ("failed", Reason.HISTORY_LOST)
+    cancelled = cluster.app(requester).ask(wire.Cancel, order=order.name)
+    assert cancelled == wire.Ok(cancelled.ref)
+
+
+@any_workers
+@pytest.mark.parametrize("are_empty", [False, True])
+def test_a_repeated_id_gets_the_order_that_only_a_store_has(workers, are_empty):
+    cluster = recorded_cluster(seed=1, timing=Timing(workers=workers))
+    _, disks = finished_after_a_copy(cluster, id="mine")
+    restart(cluster, dict.fromkeys("ab") if are_empty else disks)
+    cluster.run(1)
+    app = cluster.app("a")
+    other_terms = app.order("b", key(21), id="mine")
+    cluster.run(1)
+    assert other_terms.declined.reason is Reason.ID_IN_USE
+    restart_applications(cluster)
+    cluster.run(1)
+    repeat, new = (cluster.app("a").order("b", key(20), id=id) for id in ("mine", "new"))
+    assert run_to_end(cluster, new) == ["fulfilled"] and repeat.declined.state == "fulfilled"
+    cluster.run(10)
+    assert len(bill(cluster).orders) == 2
+
+
+def test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders():
+    cluster = recorded_cluster(seed=1)
+    finished_after_a_copy(cluster, id="mine")
+    cluster.recorders[0].kill()
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    app = cluster.app("a")
+    repeat = app.session.place("b", "app", key(20), app.now(), id="mine", unique_id=True)
+    app.nudge()
+    cluster.run(1)
+    assert repeat.declined.reason is Reason.CATCHING_UP
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order may wait for a store")
+def test_a_repeated_id_finds_its_order_when_no_store_answers():
+    cluster = recorded_cluster(seed=1)
+    finished_after_a_copy(cluster, id="mine")
+    cluster.recorders[0].kill()
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    repeat = cluster.app("a").order("b", key(20), id="mine")
+    cluster.run(1)
+    assert repeat.declined
