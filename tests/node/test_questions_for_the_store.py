@@ -11,6 +11,7 @@ from entlink.model.time import MS, SECOND
 from entlink.node.api.past import MAX_ASKING, Past
 from entlink.wire import client_messages as client
 from entlink.wire import queries
+from entlink.wire.recording import Reply
 
 PAGE = msgpack.encode(queries.OrdersAnswer([], "0-0"))
 
@@ -19,7 +20,8 @@ def asking(apps, replies):
     """Returns a function by which an application asks. The stores answer at once."""
 
     def relay(body, then, now, turn):
-        then(replies[turn % len(replies)], now)
+        body = replies[turn % len(replies)]
+        then(body and Reply(0, body), now)
 
     def ask(app, now):
         answers = []
