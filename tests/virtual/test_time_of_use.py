@@ -61,6 +61,14 @@ def test_pairs_must_be_held_until_their_use(change):
         Cluster([LINK]).app("a").order("b", replace(TERMS, **change))
 
 
+@pytest.mark.parametrize("term", ["use_within_ms", "period_ms", "start_ms"])
+def test_an_endless_term_is_not_taken_for_one_that_was_left_out(term):
+    application, terms = Cluster([LINK]).app("a"), replace(TERMS, use_within_ms=None)
+    application.order("b", terms)
+    with pytest.raises(InvalidRequest, match=term):
+        application.order("b", replace(terms, **{term: float("inf")}))
+
+
 def measure_on_arrival(application, after_ms, answers):
     def on_event(event):
         for block in blocks_in([event]):

@@ -59,6 +59,7 @@ def _encodable(value: Any) -> Any:
 
 
 encode = msgspec.json.Encoder(enc_hook=_encodable).encode
+_encode_exactly = msgspec.msgpack.Encoder(enc_hook=_encodable).encode
 _is_name, _is_order_id = re.compile(NAME_PATTERN).match, re.compile(ORDER_ID_PATTERN).match
 decode_request = msgspec.json.Decoder(wire.Request).decode
 _checked_terms: dict[bytes, Terms] = {}
@@ -86,6 +87,9 @@ def check(request: R) -> R:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
     if isinstance(as_read, (wire.Order, wire.GetQuote)):
         terms = as_read.terms
+        for name in terms.__struct_fields__:  # JSON has null for infinity and NaN.
+            if getattr(terms, name) is None and getattr(cast(Any, request).terms, name) is not None:
+                raise InvalidRequest(f"`{name}` must be a finite number")
         if objection := terms.objection:
             raise InvalidRequest(objection)
         if terms.mode == "measure" and (terms.together or terms.hold_ms):
@@ -116,7 +120,7 @@ def check_order(order: wire.Order) -> wire.Order:
             and _is_name(order.receiver)
             and _is_order_id(order.id)
         )
-        text = encode(order.terms) if is_usual else b""
+        text = _encode_exactly(order.terms) if is_usual else b""
     except (TypeError, ValueError, OverflowError):
         text = b""
     if terms := _checked_terms.get(text):
