@@ -296,3 +296,15 @@ def test_an_order_that_gave_way_to_its_request_s_other_record_needs_no_row(
         host.keep_house()
         assert host.coverage().state == state
         host.send(third)
+
+
+@pytest.mark.parametrize("is_twins", [False, True])
+def test_a_later_span_takes_back_no_proof_of_refusals(host, open_host, is_twins):
+    host.send(order(1))
+    answer_to(host, 1)
+    later, hearer = span(START_MS, host.now_s * 1000 + 5), open_host() if is_twins else host
+    hearer.send(spans=[replace(later, refusals_ms=host.now_s * 1000 - 1)])
+    if is_twins:
+        host.fill_from(hearer)
+    (level,) = host.ask(queries.GetLevels(by_app=True), host.recorder.proof(1)).levels
+    assert level.state == "complete"

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping
 from itertools import pairwise
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.link.usage.counting import MAX_ENTRIES
 from entlink.model.milestones import Reach, joined
@@ -99,7 +100,9 @@ class Known(Struct, array_like=True, tag=2):
             if counted.get(first, 0) < count and len(counted) < MAX_ENTRIES:  # Both disks are old.
                 self.presumed = widened(self.presumed, ((earlier.until_ms - 1, until_ms),))
         series = max([*counted.items(), earlier.series if span.after_ms else (0, 0)])
-        refusals_ms = min(span.refusals_ms, cut_ms)
+        refusals_ms = max(
+            min(span.refusals_ms, cut_ms), earlier.refusals_ms
+        )  # An end estimates it.
         self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms, series)
         return self.ends[node]
 
@@ -123,8 +126,10 @@ class Known(Struct, array_like=True, tag=2):
         self.is_from_start |= twins.is_from_start
         self.reach = joined(self.reach, twins.reach)
         for node, latest in twins.ends.items():
-            if latest > (self.ends.get(node, Latest()) if node else self.latest):
-                self.ends[node] = latest
+            own = self.ends.get(node, Latest()) if node else self.latest
+            if node or latest > own:
+                refusals_ms = max(own.refusals_ms, latest.refusals_ms)
+                self.ends[node] = replace(max(own, latest), refusals_ms=refusals_ms)
 
     @property
     def latest(self) -> Latest:
