@@ -4,6 +4,7 @@ import signal
 import time
 from contextlib import closing
 
+from entlink.cli.wishes import see_through
 from entlink.wire.queries import FindOrder, OrdersAnswer
 from tests.runtime.test_recorder import PAIR, ask_only, assert_stored
 from tests.runtime.test_usage import assert_billed
@@ -75,3 +76,15 @@ def test_the_bills_of_two_lost_hosts_come_back_with_either(make_site):
     eventually(
         lambda: getattr(ask_only(site.first, "recorder.0", question, OrdersAnswer), "rows", 0)
     )
+
+
+def test_a_host_moves_no_recorder_whose_twin_has_moved_since_the_check(site, monkeypatch, capsys):
+    def overtaken(board, asked):
+        assert command(site.first, "move", "recorder.1") == 0
+        return see_through(board, asked)
+
+    await_link(site.first, "a", "b")
+    assert_stored(site.first, 1)
+    monkeypatch.setattr("entlink.cli.wishes.see_through", overtaken)
+    assert "recorder.1 has just moved" in site.said(capsys, "move", "a", "recorder.0", status=2)
+    assert hosts_of_stores(site) == [A, SPARE]
