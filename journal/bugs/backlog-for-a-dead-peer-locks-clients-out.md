@@ -12,6 +12,6 @@
 
 **Not chosen.** A smaller window in the library would leave fewer verdicts with the node if the client is killed, and would not help other clients. A new line that asks for the repeat would spare the reconnection, but existing clients would ignore it.
 
-**Cost.** A client whose requests were shed reconnects when the link is back. Shedding begins at three quarters of the old limits.
+**Cost.** A client whose requests were shed reconnects when the link is back. With 100 clients that had 260 verdicts each, that took about three connections each. Shedding begins at three quarters of the old limits.
 
 **Test.** tests/virtual/test_shed_requests.py.
