@@ -78,19 +78,21 @@ class ApplicationProcess(Process):
         self.nudge()
         return order
 
-    def group(self, peers: Sequence[str], terms: Terms, *, wait: bool = False) -> VirtualGroup:
+    def group(
+        self, peers: Sequence[str], terms: Terms, *, wait: bool = False, window: str = ""
+    ) -> VirtualGroup:
         """Order a group now, with the applications of this name at the `peers`."""
         host = self, self.session, self.player, self._leftover_legs
         id = self.session.lanes.made_up_id(f"g{len(self.groups)}")
-        group = VirtualGroup(*host, id, peers, terms, self._patience if wait else None)
+        group = VirtualGroup(*host, id, peers, terms, self._patience if wait else None, window)
         self.groups.append(group)
         self.calls.append(group)
         self.nudge()
         return group
 
-    def wait(self, peer: str, terms: Terms, id: str | None = None) -> VirtualWait:
+    def wait(self, peer: str, terms: Terms, id: str | None = None, window: str = "") -> VirtualWait:
         """Place an order that asks to wait."""
-        waiter = Waiter(((peer, self.credential.app),), terms, self.now(), id)
+        waiter = Waiter(((peer, self.credential.app),), terms, self.now(), id, window)
         self._waits += 1
         call = VirtualWait(self, self.session, self.player, self._patience, waiter, self._waits)
         self.calls.append(call)

@@ -31,6 +31,7 @@ class VirtualGroup:
         peers: Sequence[str],
         terms: Terms,
         patience: Patience | None = None,
+        window: str = "",
     ) -> None:
         """With `patience`, the group asks to wait."""
         self.terms = terms
@@ -45,7 +46,7 @@ class VirtualGroup:
         self.legs: list[Leg] = []
         """All that it has placed."""
         by_peer, terms = checked([(peer, session.credential.app) for peer in peers], terms)
-        new = partial(Gathering, session, host.now, self._answers, leftovers)
+        new = partial(Gathering, session, host.now, self._answers, leftovers, window=window)
         self.gathering = new(id, by_peer, terms, host.now())
         self._steps: Tries[Group] = self.gathering.run()
 
@@ -55,7 +56,7 @@ class VirtualGroup:
             return self.gathering.run()
 
         if patience:
-            waiter = Waiter(tuple(by_peer.items()), terms, host.now())
+            waiter = Waiter(tuple(by_peer.items()), terms, host.now(), window=window)
             self._steps = patience.place(session, waiter, attempt)
         self._host = host
         self._player = player

@@ -58,7 +58,7 @@ class VirtualWait:
 
     def _attempt(self, terms: Terms, submitted: int) -> Tries[ClientOrder]:
         (receiver,), id, called = self._waiter.receivers, self._waiter.id, self._waiter.called
-        placed = Placed(*receiver, terms, id, DEFAULT_BASES, submitted, called=called)
+        placed = Placed(*receiver, terms, id, DEFAULT_BASES, submitted, self._waiter.window, called)
         self.tries.append(order := self._player.place_as(placed))
         try:
             while order.chance is None and not (order.is_over or order.detached):

@@ -1,0 +1,46 @@
+"""Commands and pages that give a wrong answer, on real processes. Each is a known issue."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+import entlink
+from entlink.cli import main
+from tests.support.cluster import PATIENCE_S
+from tests.support.monitor import running_dashboard
+from tests.support.open_bugs import fails_if
+
+TERMS = {"pairs": 1, "min_fidelity": 0.7, "deadline_ms": 2000}
+
+
+def run(cluster, *words):
+    return main([*words, "-d", str(cluster.layout.directory)])
+
+
+def be_refused(cluster, peer, **options):
+    with (
+        entlink.Client(cluster.credential("a", "alice"), timeout_s=PATIENCE_S) as alice,
+        pytest.raises(entlink.Refused),
+    ):
+        alice.create_keep(peer, "bob", **TERMS | options)
+
+
+@fails_if("starts_now", "the repeat takes a new start from the clock")
+def test_the_command_that_reserves_can_be_repeated(cluster, starts_now):
+    words = ["reserve", "--as", "a/alice", "b", "--pairs-per-s", "5", "--for", "1h", "--id", "w"]
+    words += [] if starts_now else ["--start", datetime.now(UTC).isoformat()]
+    assert [run(cluster, *words) for _ in range(2)] == [0, 0]
+
+
+@fails_if("has_an_id", "the library only asks whether the receiver accepts, and places no order")
+def test_a_call_that_waited_in_vain_is_listed_as_refused(cluster, capfd, has_an_id):
+    be_refused(cluster, "b", wait=True, id="job" if has_an_id else None)
+    run(cluster, "refusals", "alice")
+    assert "not_accepting" in capfd.readouterr().out
+
+
+@fails_if("is_no_neighbour", "it lists only what the nodes have counted for their links")
+def test_the_dashboard_lists_a_refusal(cluster, is_no_neighbour):
+    be_refused(cluster, "c" if is_no_neighbour else "b", min_fidelity=0.9999)
+    with running_dashboard(cluster.layout) as dashboard:
+        assert "alice" in dashboard.get("api/refusals")[1]

@@ -1,0 +1,160 @@
+"""Windows that others get into, or that keep their owners out. Each is a known issue."""
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Terms
+from tests.support.answers import answered, ending, lasting, refusal, started
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import ONE_PAIR, key
+from tests.support.windows import HOUR_S, Desk
+from tests.virtual.test_limits import limit
+
+QUICK = lasting(1e-3)
+"""2,000 pairs a second."""
+
+
+def held(pairs, hold_ms, deadline_ms=1000):
+    return Terms("keep", pairs, 0.8, deadline_ms, True, hold_ms)
+
+
+def reserve(cluster, app="app", id="w", **terms):
+    (_,) = Desk(cluster, app=app).reserve(id, **terms).windows
+
+
+def refusals_in_the_window(cluster, terms, count, every_s):
+    found = []
+    for _ in range(count):
+        found.append(refusal(cluster, terms, window="w"))
+        cluster.run(every_s)
+    return [each for each in found if each]
+
+
+# Others take a window's part
+
+
+@fails_if("takes_all", "a standing order's holds make no claim on qubits")
+def test_a_standing_order_holds_no_qubits_of_a_window(takes_all):
+    cluster = started(QUICK)
+    reserve(cluster, pairs_per_s=400)
+    answered(cluster, Terms.standing(20 if takes_all else 6, 0.8, 3000, 6, hold_ms=900), "flood")
+    assert refusals_in_the_window(cluster, held(8, 5, 200), 24, 0.25) == []
+
+
+@fails_if("is_large", "a standing order is planned on all of the qubits")
+def test_a_standing_order_lets_a_window_hold_its_qubits(is_large):
+    cluster = started(QUICK)
+    reserve(cluster, pairs_per_s=400)
+    answered(cluster, Terms.standing(14 if is_large else 6, 0.8, 1000, 600), "flood")
+    cluster.run(3)
+    assert refusals_in_the_window(cluster, held(8, 1500), 3, 2.2) == []
+
+
+@fails_if("others_stand", "a standing order is promised its share as if no window were open")
+def test_standing_orders_leave_room_for_that_of_a_window(others_stand):
+    cluster = started()
+    reserve(cluster)
+    for _ in range(2 * others_stand):
+        answered(cluster, Terms.standing(14, 0.8, 1000, 600), "flood")
+        cluster.run(1)
+    cluster.run(3)
+    assert refusals_in_the_window(cluster, Terms.standing(4, 0.8, 200, 10), 3, 2.3) == []
+
+
+@fails_if("is_queued", "a long order cannot use the time that the queue has spared for its window")
+def test_a_queued_order_leaves_room_for_a_windows_long_order(is_queued):
+    cluster = started()
+    reserve(cluster)
+    if is_queued:
+        answered(cluster, Terms("keep", 1500, 0.8, 30_000, hold_ms=10), "flood")
+    cluster.run(0.2)
+    assert refusal(cluster, key(1800, 30_000), window="w") is None
+
+
+@fails_if("is_in_a_window", "a hold is checked against its window only as it begins")
+def test_a_hold_takes_no_qubits_of_the_next_window(is_in_a_window):
+    cluster = started(QUICK)
+    reserve(cluster, "flood", pairs_per_s=400, qubits=12, until_s=3)
+    reserve(cluster, pairs_per_s=400, qubits=12, from_s=3)
+    answered(cluster, held(12, 15_000), "flood", window="w" * is_in_a_window)
+    cluster.run(2.1)
+    assert refusals_in_the_window(cluster, held(12, 5), 4, 0.5) == []
+
+
+@fails_if("is_crowded", "a window has no places of its own in the queue")
+def test_a_crowd_leaves_a_window_a_place_in_the_queue(is_crowded):
+    meters = [f"meter{n}" for n in range(130 if is_crowded else 4)]
+    cluster = started(apps=["app", *meters])
+    reserve(cluster)
+    for meter in meters:
+        answered(cluster, key(5000, 86_400_000), meter)
+    assert refusal(cluster, key(5000, 600_000), window="w") is None
+
+
+@fails_if("asks_for_the_rest", "the sum of the windows' qubits is rounded down")
+def test_windows_leave_a_newcomer_a_qubit(asks_for_the_rest):
+    cluster = started(lasting(1e-2, qubits=4, emitters=1))
+    for app, qubits in ("app", 2), ("flood", 1 + asks_for_the_rest):
+        Desk(cluster, app=app).reserve(pairs_per_s=50, qubits=qubits)
+    for app, qubits in ("app", 2), ("flood", 1 + asks_for_the_rest):
+        ending(cluster, held(qubits, 10_000), app, window="w")
+    assert ending(cluster, ONE_PAIR, "key") == "fulfilled"
+
+
+@fails_if("is_much_slower", "a window is ended only if it needs more than the whole link")
+def test_a_window_leaves_the_reserve_after_a_recalibration(is_much_slower):
+    cluster = started()
+    reserve(cluster, pairs_per_s=120)
+    cluster.recalibrate(lasting(6.15e-5 if is_much_slower else 9.5e-5))
+    cluster.run(2)
+    assert refusal(cluster, key(123, 10_000), "key") is None
+
+
+# A window's orders count twice
+
+
+@fails_if("is_past_its_end", "an order fits a window only if its deadline does")
+def test_an_order_fits_a_window_in_which_its_work_ends(is_past_its_end):
+    cluster = started()
+    reserve(cluster, pairs_per_s=100)
+    deadline_ms = 1000 * (HOUR_S if is_past_its_end else HOUR_S - 120)
+    assert refusal(cluster, key(240_000, deadline_ms), window="w") is None
+
+
+@fails_if("is_its_own", "an application's other windows count as qubits that it holds")
+def test_a_second_window_keeps_no_hold_out_of_the_first(is_its_own):
+    cluster = started(QUICK)
+    reserve(cluster)
+    reserve(cluster, "app" if is_its_own else "key", "keys", pairs_per_s=400, qubits=4)
+    assert refusal(cluster, held(8, 2000), window="w") is None
+
+
+@fails_if("has_a_limit", "the order is added to the claim of its own window")
+def test_a_limit_on_durations_keeps_no_order_out_of_a_large_window(has_a_limit):
+    cluster = started()
+    if has_a_limit:
+        limit(cluster, "a", max_duration_ms=12_000 * HOUR_S)
+    reserve(cluster, pairs_per_s=120, qubits=12)
+    assert refusal(cluster, key(60_000, 600_000), window="w") is None
+
+
+@fails_if("is_in_use", "a hold in a window is added to the window's own qubits")
+def test_a_windows_holds_keep_no_other_window_out(is_in_use):
+    cluster = started(lasting(1e-2, qubits=12, emitters=1, decay_ms=1e6))
+    reserve(cluster, pairs_per_s=20, qubits=4)
+    if is_in_use:
+        ending(cluster, held(4, 20_000, 3000), window="w")
+    assert Desk(cluster, app="key").reserve(pairs_per_s=20, qubits=3).refusal is None
+
+
+@fails_if("has_reserved", "a leg's hold is added to that of its window")
+def test_reserving_keeps_no_group_off_idle_links(has_reserved):
+    peers = "b", "c", "d"
+    cluster = started(*(replace(lasting(decay_ms=517, fidelity=0.98), b=peer) for peer in peers))
+    for peer in peers * has_reserved:
+        desk = Desk(cluster)
+        desk.secretary._peer = peer
+        assert desk.reserve().windows
+    terms = Terms("keep", 8, 0.9, 3000, True, 60, 0.5)
+    group = cluster.app("a").group(peers, terms, window="w" * has_reserved)
+    cluster.run_until(lambda: group.result is not None)
+    assert getattr(group.result, "cause", None) is None
