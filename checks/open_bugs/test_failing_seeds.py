@@ -15,10 +15,6 @@ def assert_never(kind, draw, seed, split=False):
         assert kind not in {each.kind for each in run_case(replace(case, seed=life)).failures}, life
 
 
-def test_both_ends_know_an_order_that_one_of_two_pasts_has():
-    assert_never("archives_differ", "waits", 1200010029, split=True)
-
-
 def test_an_order_that_a_removed_link_refused_is_never_unconfirmed():
     assert_never("needless_unconfirmed", "overdue", 1000026671)
 

@@ -8,6 +8,7 @@ from entlink.client.standing import StandingOrder
 from entlink.lab.audit.report import Kind
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
+from entlink.link.third_copy import ThirdCopy
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
 from entlink.policy import schedule, standing_admission
@@ -136,3 +137,18 @@ def test_the_audit_catches(defect, run, kind, monkeypatch):
     assert (intact.violations, intact.unverified) == ([], {})
     defect(monkeypatch)
     assert kind in {violation.kind for violation in play(run).violations}
+
+
+@pytest.mark.parametrize("waits_on", [False, True])
+def test_the_wait_for_the_stores_is_excused_only_until_they_answer(waits_on, monkeypatch):
+    if waits_on:
+        monkeypatch.setattr(ThirdCopy, "_awaits_witness", True)
+    cluster = Cluster([link(success_prob=1e-4)], seed=1, stores=1)
+    order = cluster.app("a").order("b", Terms.standing(4, 0.9, 100, 600))
+    cluster.run(2)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=1)
+    cluster.run_until(lambda: order.is_over, within_s=100)
+    cluster.finish()
+    kinds = {violation.kind for violation in cluster.audit().violations}
+    assert kinds == ({Kind.SHARE_OVERSTATED} if waits_on else set())

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.link.usage.amounts import amount_of
+from entlink.model.milestones import Topic, name_digest
 from entlink.wire import queries
 from entlink.wire.recording import (
     AskName,
@@ -147,3 +148,16 @@ def test_a_hurry_goes_to_each_connected_end(host):
         ("a", ["a:b", "a:c"]),
         ("b", ["a:b"]),
     ]
+
+
+def test_a_store_that_is_ahead_of_the_disks_names_their_lost_and_open_orders(host):
+    made_up, running = order(1, name="a/alice/c~1"), order(2, "running", terms=MEASURED, ordinal=1)
+    reach = {(int(Topic.ADMISSIONS), 5): START_MS + 9000}
+    host.send(made_up, order(3, name="a/alice/mine"), open=[running], reached=[("a:b", reach)])
+    host.receive("a", AskOpen(1, "a:b", [], {}, 3_600_000))
+    host.receive("a", AskOpen(2, "a:b", [], reach, 3_600_000, {running.series: 1}))
+    (_, behind), (_, level) = host.recorder.commit(host.now_s)
+    assert behind.reach == level.reach == reach
+    assert behind.lost_names == name_digest("a/alice/mine") + name_digest(running.ticket.name)
+    assert behind.unfinished == [running]
+    assert (level.lost_names, level.unfinished) == (b"", [])

@@ -32,6 +32,7 @@ def test_no_seed_breaks_a_promise(split):
     ("owner", "name", "defect", "kind"),
     [
         (WindowService, "_on_known", lambda *_: None, "window_lost"),
+        (WindowService, "recall", lambda *_: None, "window_lost"),
         (WindowService, "_finish", lambda *_: None, "window_revived"),
         (Calendar, "judge_window", lambda *_: (None, None), "overbooked"),
     ],

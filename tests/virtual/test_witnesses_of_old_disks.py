@@ -7,7 +7,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason, Terms
 from entlink.runtime.faults import Fault
 from entlink.wire import client_messages as wire
-from tests.support.bills import recorded_cluster
+from tests.support.bills import fulfil, recorded_cluster
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.virtual import ONE_PAIR, audited, key, run_to_end
 from tests.support.windows import Desk, network
@@ -214,3 +214,28 @@ def test_a_repeated_id_finds_its_order_when_no_store_answers():
     repeat = cluster.app("a").order("b", key(20), id="mine")
     cluster.run(1)
     assert repeat.declined
+
+
+@ENDS
+@pytest.mark.parametrize("after_us", range(1000, 9000, 2000))
+def test_both_ends_get_an_order_of_a_returning_disk_though_its_catch_up_breaks_off(
+    requester, receiver, after_us
+):
+    cluster = recorded_cluster(stores=0, seed=1)
+    cluster.run(1)
+    earlier, (order,) = copy_disks(cluster), fulfil(cluster)
+    fulfil(cluster)  # Both disks then have the first in their archives.
+    cluster.run(1)
+    later = copy_disks(cluster)
+    restart(cluster, earlier)
+    cluster.run(1)
+    fulfil(cluster), fulfil(cluster)
+    cluster.run(3)
+    cluster.inject("disk_slow", receiver, for_s=0.2, value=20)
+    restart(cluster, {requester: later[requester]})
+    cluster.run_until(lambda: cluster.nodes[requester].alive)
+    cluster.run(after_us / 1e6)
+    cluster.inject("power_cut", receiver, for_s=0.3)
+    cluster.run(3)
+    for node in "ab":
+        assert states(cluster, cluster.operator(node), [order]) == {"fulfilled"}

@@ -52,6 +52,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """Its folder says that the disk is as a clean stop left it."""
     covered: Covered = Covered()
     counts: Counts = field(default_factory=Counts)
+    owes_archive: bool = False
+    """It may have orders of another history that the peer lacks, whatever its marks say."""
 
 
 class Shelved(Struct, frozen=True, array_like=True, tag=63):

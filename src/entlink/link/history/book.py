@@ -18,6 +18,7 @@ from entlink.link.history.entries import (
     Entry,
     EpochClosed,
     Lacks,
+    Owing,
     Paired,
     Removed,
     SavedOutcomes,
@@ -106,6 +107,7 @@ class Book(metaclass=Slotted):
         self.lacks = Lacks()
         self.removed = Removed()
         self.paired = Paired()
+        self.owes_archive = False
         self.covered = Covered()
         self.counting = Counting()
         self.bequeathed: Bequeathed | None = None
@@ -258,6 +260,8 @@ class Book(metaclass=Slotted):
                 self.lacks = entry
             case Removed():
                 self.removed = entry
+            case Owing():
+                self.owes_archive = entry.owes_archive
             case Paired():
                 self.paired = entry
             case Covered():
@@ -319,6 +323,8 @@ class Book(metaclass=Slotted):
             yield self.lacks
         if self.removed != Removed():
             yield self.removed
+        if self.owes_archive:
+            yield Owing(True)
         if self.paired != Paired():
             yield self.paired
         if self.covered != Covered():

@@ -21,7 +21,15 @@ from msgspec.structs import replace
 
 from entlink.link.history import deferral, rules
 from entlink.link.history.book import Book, submitted
-from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold, forgetting
+from entlink.link.history.entries import (
+    Entry,
+    Lacks,
+    Owing,
+    Paired,
+    SavedOutcomes,
+    Untold,
+    forgetting,
+)
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.link.stages import Trust, distrusted
@@ -111,6 +119,7 @@ class CatchUp:
             follows_stop=follows_stop and restarted,
             covered=book.covered,
             counts=book.counting.with_open(()),
+            owes_archive=book.owes_archive,
         )
         channel.send(self._mine)
 
@@ -152,6 +161,8 @@ class CatchUp:
                     elif self._gives_way_to(correction.record):
                         self._save(correction)
                 self._merged_there = not more
+                if self._merged_there and self._book.owes_archive:
+                    self._save(Owing(False))
 
     def send_more(self) -> None:
         """Corrections come last, as one that overtook the archive would move the peer's mark."""
@@ -174,6 +185,8 @@ class CatchUp:
         book, marks, self._theirs = self._book, theirs.marks, theirs
         if descends(marks, book.marks) and not _may_have_filed_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
+        elif not book.owes_archive:  # The merged marks will no longer show that.
+            self._save(Owing(True))
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
         self._review_coverage(theirs)
@@ -471,7 +484,7 @@ def _may_have_more(end: Summary, other: Summary) -> bool:
 def _may_have_filed_more(end: Summary, other: Summary) -> bool:
     """Positions in a later history do not show how much of an earlier one an end has."""
     is_earlier = descends(other.marks, end.marks) and not _is_one_history(end.marks, other.marks)
-    return is_earlier or _may_have_more(end, other)
+    return is_earlier or end.owes_archive or _may_have_more(end, other)
 
 
 def _is_one_history(marks: Marks, other: Marks) -> bool:

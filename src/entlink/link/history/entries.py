@@ -48,6 +48,12 @@ class Lacks(Struct, frozen=True, array_like=True, tag=22):
     """This end serves without these entries, and asks its peer about each unfamiliar name."""
 
 
+class Owing(Struct, frozen=True, array_like=True, tag=125):
+    """Whether the peer has yet to confirm that it has this end's archive of another history."""
+
+    owes_archive: bool
+
+
 class Paired(Struct, frozen=True, array_like=True, tag=24):
     """The incarnations of the two ends when this one last got the link's whole history."""
 
@@ -120,6 +126,7 @@ class Spooled(Struct, frozen=True, array_like=True, tag=113):
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
     | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled | EpochClosed | Counts
+    | Owing
 )  # fmt: skip
 """The log stores each entry with the name of its link."""
 
