@@ -1202,3 +1202,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Two old disks undid a cancel, although the station kept running](old-disks-undo-what-the-station-saw.md)
 - [Look-ups denied orders and voids that only a store had](look-ups-deny-lost-orders.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
+- [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)

@@ -175,7 +175,8 @@ class Tally:
         book = self._end.book
         if not self._end.replica.caught_up or book.may_lack(name):
             return True
-        return (is_cut_off or book.has_gaps) and not book.has(name)
+        may_be_lost = is_cut_off or book.has_gaps or self._end.third_copy.has_lost_orders
+        return may_be_lost and not book.has(name)
 
     def count_withheld(self, app: str, orders: int) -> None:
         """The application's client has repeated a refusal for `cpu` to so many orders."""
