@@ -623,5 +623,6 @@ A reader who had written none of these changes planted faults for each.
 - `test_a_look_up_waits_briefly_for_the_twin_of_a_store_that_lacks_the_order` expected `unknown` of a fulfilled order if the twin was late. Its successor expects `catching_up`.
 - `test_evidence_outlives_the_station_and_the_lead_together` rested on one seed, and the test pairs vouch for a noisy link about once in a hundred looks. Before the change, seed 52 of 60 failed. One more datagram made seed 1 fail. It now runs eight seeds, of which seven must notice in time.
 - `test_a_thousand_windows_cost_an_order_few_more_calls` counted misses of the plans' caches, which it had filled only for the case without windows. It now fills them for both.
+- `test_a_noisy_link_keeps_a_slow_memory_warm_until_the_retry_that_it_names` rested on a lucky seed: it passed with 5 of 12 before the change, and 3 of 12 after. Its set-up now waits until the link vouches for the order, and it passes with all 12. Its demands are the same.
 - The budget of a measured order rose from 60,550 to 62,250 bytecodes, for a measured 62,163. Its news is now reviewed without a store too.
 - The seed search lets a look-up say `catching_up` for good only in its new cases, in which both stores were silent around the loss of that link's disks.

@@ -106,6 +106,8 @@ def test_a_noisy_link_keeps_a_slow_memory_warm_until_the_retry_that_it_names():
     while cluster.inspect("a").links[0].state != "noisy":
         cluster.run(5)
     cluster.run(60)
+    while cluster.inspect("a").links[0].measured.fidelity_loss > 0.33:  # It must vouch for 0.6.
+        cluster.run(5)
     terms = Terms("keep", 8, 0.6, 60, True, 5)
     first = cluster.app("a").order("b", terms)
     run_to_end(cluster, first)
