@@ -1,14 +1,15 @@
-"""An answer in several pages is not finished from a store that may lack part of it."""
+"""A list never ends as if it were whole when the store may lack part of it."""
 
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
+from entlink.cli.orders import _pruning
 from entlink.monitor.records import pages
 from entlink.runtime.recorder.asking import NoStore
-from entlink.wire.queries import ListOrders, OrdersAnswer
-from tests.support.recording import Host, numbered, order
+from entlink.wire.queries import GetState, ListOrders, OrdersAnswer, Selection
+from tests.support.recording import START_MS, Host, numbered, order
 
 
 class FailingOver:
@@ -37,3 +38,14 @@ def test_pages_go_on_only_in_a_store_that_has_it_all(lacking):
                 list(found)
         else:
             assert sum(len(page.rows) for page in found) == len(orders)
+
+
+def test_a_list_that_reaches_the_oldest_row_names_the_pruned_time():
+    with closing(Host(max_bytes=1, now_s=START_MS // 1000 + 5400)) as host:
+        host.send(order(1), order(3601))
+        host.vouch()
+        assert _pruning(host.ask(GetState()), Selection(), has_more=False) == []
+        host.keep_house()
+        (doubt,) = _pruning(state := host.ask(GetState()), Selection(), has_more=False)
+    assert "before 2027-01-15T01:00:00Z" in doubt
+    assert _pruning(state, Selection(), has_more=True) == []

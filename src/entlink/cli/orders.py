@@ -30,7 +30,7 @@ from entlink.cli.selecting import (
 from entlink.monitor import order_forms
 from entlink.monitor.records import narrowed, pages, store_of
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore
+from entlink.runtime.recorder.asking import NoStore
 from entlink.wire import queries
 from entlink.wire.queries import OrdersAnswer, Selection
 
@@ -70,14 +70,15 @@ def _list(args: argparse.Namespace, of: Selection) -> int:
         raise CommandError(f"a table has at most {queries.MAX_PAGE:,} rows: add --csv or --json")
     question = queries.ListOrders(of, (*args.outcome,), bool(limit), "", min(limit or _PAGE, _PAGE))
     with store_of(layout := layout_of(args), args.timeout, of.links) as store:
-        doubts = doubts_about(of, layout, store) + _pruning(store, of)
+        doubts = doubts_about(of, layout, store)
         rows = (row for page in pages(store, question, OrdersAnswer) for row in page.rows)
         if is_table:
             print(order_forms.table([*islice(rows, limit)]))
         else:
             order_forms.Writer(is_csv=args.csv).write(islice(rows, limit))
-        if is_table and next(rows, None):
+        if (has_more := next(rows, None) is not None) and is_table:
             print("More orders match. Add --limit N, --csv or --json.", file=sys.stderr)
+        doubts += _pruning(store.ask(queries.GetState(), queries.StoreState), of, has_more=has_more)
     return _told(doubts)
 
 
@@ -87,11 +88,11 @@ def _told(doubts: list[str]) -> int:
     return int(bool(doubts))
 
 
-def _pruning(store: BlockingStoreClient, of: Selection) -> list[str]:
-    """Without `--since`, the question is only about the rows that are left."""
-    state = store.ask(queries.GetState(), queries.StoreState)
-    first = max(state.pruned_until, state.migrated_until)
-    return doubts_before(first, of) if of.since > queries.FIRST_HOUR else []
+def _pruning(state: queries.StoreState, of: Selection, *, has_more: bool) -> list[str]:
+    """A list of the latest orders lacks no pruned ones unless it has reached the oldest row."""
+    if of.since > queries.FIRST_HOUR:
+        return doubts_before(max(state.pruned_until, state.migrated_until), of)
+    return [] if has_more else doubts_before(state.pruned_until, of)
 
 
 def _feed(args: argparse.Namespace, of: Selection) -> int:
