@@ -1203,3 +1203,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Look-ups denied orders and voids that only a store had](look-ups-deny-lost-orders.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)
+- [The guide's loop died if its node was down for long](guides-loop-dies-with-its-node.md)

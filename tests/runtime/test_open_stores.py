@@ -1,0 +1,30 @@
+"""What a restore leaves out of a record store. It is a known issue."""
+
+import sqlite3
+from contextlib import closing
+
+from tests.runtime.test_recorder import FIRST, PAIR, SECOND, assert_stored
+from tests.support.commands import command
+from tests.support.open_bugs import fails_if
+from tests.support.traffic import assert_serves
+
+
+@fails_if("is_damaged", "a damaged store is set aside whole")
+def test_a_restore_keeps_the_sound_rows_that_its_backup_lacks(make_cluster, tmp_path, is_damaged):
+    cluster, backup = make_cluster(PAIR), tmp_path / "backup.db"
+    layout = cluster.layout
+    assert_serves(layout)
+    assert_stored(layout, 1)
+    assert command(layout, "backup", FIRST, backup) == 0
+    with closing(sqlite3.connect(backup)) as db:
+        (saved,) = db.execute("SELECT opened FROM orders").fetchone()
+    assert_serves(layout)
+    assert_stored(layout, 2)
+    for recorder in FIRST, SECOND:
+        cluster.supervisor.kill(recorder)
+    if is_damaged:
+        with closing(sqlite3.connect(layout.store_file(FIRST))) as db, db:
+            db.execute("UPDATE orders SET receiver = 'rot' WHERE opened = ?", [saved])
+    assert command(layout, "restore", FIRST, backup) == 0
+    with closing(sqlite3.connect(layout.store_file(FIRST))) as db:
+        assert db.execute("SELECT count(*) FROM orders").fetchone() == (2,)
