@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The case was repeated on real processes, with the node down for 7 s. `tests/test_docs.py` runs both programs, but with no fault.
+**Test.** tests/test_guides_loop.py. The case was also repeated on real processes, with the node down for 7 s.
