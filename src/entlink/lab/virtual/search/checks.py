@@ -312,13 +312,18 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     kept = {each.order for each in answers if each.state == "fulfilled" and not may_expire}
     for answer in answers:
         detail = f"{answer.node} says that {answer.order} is {answer.state}"
-        is_unrecorded = silence_of_stores(case) and both_disks_lost(
-            case.strikes, links[answer.order]
-        )
+        is_unrecorded = _may_be_unrecorded(cluster, case, links[answer.order], answer)
         if answer.state == "running" or (answer.state == "catching_up" and not is_unrecorded):
             yield Failure("order_leaked", detail)
         elif answer.state == "unknown" and answer.order in kept:
             yield Failure("archives_differ", f"{detail}, and its peer that it is fulfilled")
+
+
+def _may_be_unrecorded(cluster: Cluster, case: Case, link: str, answer: records.LookedUp) -> bool:
+    """Whether the node lacks the order, and silent stores may have missed it for good."""
+    ends = (each.end for core in cluster.nodes[answer.node].cores for each in core.links)
+    is_lossy = silence_of_stores(case) and both_disks_lost(case.strikes, link)
+    return bool(is_lossy) and not any(end.book.has(answer.order) for end in ends)
 
 
 def orders_stay_known(case: Case, cluster: Cluster) -> Iterator[Failure]:
