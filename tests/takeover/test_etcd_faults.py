@@ -9,6 +9,8 @@ from unittest.mock import Mock
 import pytest
 
 from entlink.cli import reload
+from entlink.cli.errors import CommandError
+from entlink.cli.reload import announce
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.etcd import Etcd, Put
@@ -225,3 +227,15 @@ def test_a_command_waits_for_a_silent_member_at_most_once(site, monkeypatch, is_
     monkeypatch.setattr(Etcd, "__init__", with_silent_member)
     assert command(site.first, "app", "remove", "alice") == 0
     assert len(waits) <= 1
+
+
+def test_an_edit_fails_if_a_node_that_it_concerns_cannot_reload(site, capsys, monkeypatch):
+    site.layout(B).secrets("b").chmod(0o644)
+    site.said(capsys, "app", "add", "carol", "a", status=0)
+    with monkeypatch.context() as patch:
+        patch.setattr("entlink.cli.reload.TIMEOUT_S", 0)
+        site.said(capsys, "app", "add", "carol", "b")
+        site.await_reports(lambda report: report.revision.number == 3)
+        eventually(lambda: site.board.notices().reports[B].lagging == ["b"])
+        with pytest.raises(CommandError, match="have not reloaded, and serve as before: b"):
+            announce(site.first, ["b"])

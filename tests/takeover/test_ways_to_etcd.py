@@ -2,11 +2,13 @@
 
 import json
 import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
 
 import pytest
 
 from entlink.runtime.config import etcd as etcd_module
-from entlink.runtime.config.etcd import Etcd, EtcdDown
+from entlink.runtime.config.etcd import Etcd, EtcdDown, Put
 from entlink.runtime.config.layout import Layout
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.sites import SPARE, A, B, C, start_etcd
@@ -95,3 +97,17 @@ def test_a_failed_login_is_not_repeated_at_once(guarded, monkeypatch):
         with pytest.raises(EtcdDown, match="invalid user ID or password"):
             etcd.get("key")
     assert len(logins(requests)) == 1
+
+
+def test_the_error_of_a_proxy_leaves_a_change_in_doubt(tmp_path):
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(502)
+
+    with HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        Thread(target=proxy.handle_request, daemon=True).start()
+        etcd = Etcd(Layout(tmp_path), [f"http://127.0.0.1:{proxy.server_port}"], PATIENCE_S)
+        with pytest.raises(EtcdDown) as raised:
+            etcd.change([Put("key", b"value")], {})
+    assert type(raised.value) is EtcdDown

@@ -22,7 +22,7 @@ from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import peek_network
-from entlink.runtime.errors import NetworkError, listed
+from entlink.runtime.errors import NetworkError, first_of, listed
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import DeskAnswer, Question
 
@@ -146,14 +146,17 @@ def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -
         parts = ", ".join(changed) if len(changed) <= MAX_NAMED else f"{len(changed)} parts"
         print(f"The secrets of {parts} changed.")
     if (network := peek_network(layout)).takeover:
-        _await_hosts(layout, network, excused)
+        _await_hosts(layout, network, changed, excused)
     elif len(hosts := {part.host for part in network.parts.values()}) == 1 and is_loopback(*hosts):
         print("Run `entlink reload` for this to take effect.")
     else:
         print("Export the files to each other machine, and run `entlink reload` there.")
 
 
-def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> None:
+def _await_hosts(
+    layout: Layout, network: Network, changed: list[str], excused: Container[str]
+) -> None:
+    """A host has a version before its nodes do, so the `changed` ones must have reloaded too."""
     board, number = Board(layout, network), network.revision.number
     deadline_s = time.monotonic() + TIMEOUT_S
     while True:
@@ -163,7 +166,10 @@ def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> N
         late = [
             h for h in behind if h.state == "up" or (h.name in running and h.name not in excused)
         ]
-        if not late or time.monotonic() > deadline_s:
+        current = (h.name for h in hosts if h.state == "up" and h not in behind)
+        lagging = {n for at in current if at not in excused for n in notices.reports[at].lagging}
+        lagging.intersection_update(changed)
+        if not (late or lagging) or time.monotonic() > deadline_s:
             break
         time.sleep(5 * POLL_S)
     print(f"{len(hosts) - len(behind)} of {len(hosts)} hosts have version {number}.")
@@ -176,4 +182,9 @@ def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> N
         raise CommandError(
             f"these running hosts have not taken it on, and serve as before: {names}. "
             "See `entlink status`"
+        )
+    if lagging:
+        names = first_of(sorted(lagging), MAX_NAMED)
+        raise CommandError(
+            f"these nodes have not reloaded, and serve as before: {names}. See their logs"
         )

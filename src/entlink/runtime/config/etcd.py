@@ -221,9 +221,10 @@ class Etcd:
                 first = _first_cause(error, earlier)
                 troubles.append(f"{url}: {(said := _words_of(first))}")
                 _failed_at_s[url] = time.monotonic()
-                if type(error) in (Etcd3Exception, PreconditionFailedError):
-                    known = (why for words, why in _REFUSALS.items() if words in said)
-                    refusals.append(f"etcd {next(known, 'refuses the request')}")
+                known = next((why for words, why in _REFUSALS.items() if words in said), None)
+                is_answer = type(error) in (Etcd3Exception, PreconditionFailedError)
+                if is_answer and (known or _is_from_etcd(first)):
+                    refusals.append(f"etcd {known or 'refuses the request'}")
                 elif isinstance(first, ssl.SSLError) and first.library:
                     refusals.append("there is no TLS connection to etcd")
                 else:
@@ -366,6 +367,13 @@ def _first_cause(error: BaseException, earlier: BaseException | None) -> BaseExc
     while (inner := error.__cause__ or error.__context__) and inner is not earlier:
         error = inner
     return error
+
+
+def _is_from_etcd(error: BaseException) -> bool:
+    """A proxy in front of etcd may answer with an error although etcd has made the change."""
+    with suppress(ValueError, TypeError):
+        return "code" in json.loads(getattr(error, "detail_text", ""))
+    return False
 
 
 def _words_of(error: BaseException) -> str:
