@@ -8,7 +8,7 @@ told the two processes apart. When a host with both ends of a link came back, th
 
 [moves_model.py](moves_model.py) explores every interleaving of one link whose ends move. Any step can be put off for ever, restarts are
 unlimited, and one disk may be emptied or rolled back. It looks for two pairs that both make facts safe, for a safe fact that is lost, and for a safe fact
-that is called unknown. With all rules and three moves it finds no hole in 1,316,378 states. `python journal/moves_model.py 2` checks two
+that is called unknown. With all rules and three moves it finds no hole in 1,340,850 states. `python journal/moves_model.py 2` checks two
 moves, which is quicker. It then leaves out each rule in turn.
 
 | Without this rule | The shortest hole |

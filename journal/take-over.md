@@ -136,9 +136,9 @@ A node at first remembered only the last host that it was taken from. After a se
 
 Remembering the earliest host is unsafe. The incarnation in between may have served, and may still serve behind a partition. Without `PASSED_UNSERVED`, the model loses a safe fact that way. So the way back is kept for each link, and is handed on only with a proof that the incarnation in between can never serve that link:
 
-- Its host has reported that the link waited in its first process. The model has this proof.
-- Or one version replaced both ends, so neither ever meets a peer with the history. This needs no report, and so also covers a standby that dies at once. It rests on this argument alone, as the model replaces one end at a time.
+- Its host has reported that the link waited in its first process.
+- Or one version replaced both ends, so neither ever meets a peer with the history. This needs no report, and so also covers a standby that dies at once.
 
-A vouch voids both. We also thought of returning one host at a time, with the existing rule. That needs the standby to come back, although it has nothing of the link.
+The model checks that no incarnation with either proof ever serves. Its three moves cover a whole return only with the first. A vouch, which it leaves out, voids both. We also thought of returning one host at a time, with the existing rule. That needs the standby to come back, although it has nothing of the link.
 
 Two links of one node can now wait for different disks. The node visits them in turn, and stays at one while a link there waits for its peer, or it would go to and fro for ever.

@@ -1204,3 +1204,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)
 - [The guide's loop died if its node was down for long](guides-loop-dies-with-its-node.md)
+- [An edit succeeded although a node could not reload](edit-ignores-a-failed-reload.md)
+- [A proxy's error counted as a refusal by etcd](proxy-error-counts-as-refusal.md)
