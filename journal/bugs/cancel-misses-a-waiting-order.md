@@ -10,4 +10,6 @@
 
 **Cost.** The command can take 5 s. A node keeps up to 2,048 names for each application. A call of the library of 0.6.0 does not say that it waits, so no cancel reaches it.
 
+A later test found that `entlink cancel` sent nothing if the ID had been refused before, and the new call had made no try yet. It now sends the cancel for any ID that is not in use.
+
 **Test.** tests/virtual/test_cancels_on_the_way.py, tests/monitor/test_limits.py and tests/client/test_waiting.py.

@@ -1,10 +1,13 @@
 """`entlink cancel` and `entlink app limit`, against real processes."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
 from entlink import Client, Refused, Unanswered
+from entlink.client.session import Session
 from entlink.runtime.config.network_file import load_network
 from tests.monitor.test_commands import PATIENT, run  # noqa: F401
 from tests.support.monitor import eventually
@@ -111,5 +114,28 @@ def test_a_cancel_stops_an_order_that_waits_for_its_link(alice, command):
         eventually(lambda: alice.look_up("job").waits)
         assert command("cancel", "a/alice/job")[0] == 0
         assert command("drain", "a:b", "--undo")[0] == 0
+        with pytest.raises(Unanswered, match="cancelled"):
+            call.result()
+
+
+def test_a_cancel_stops_a_call_that_waits_under_an_id_that_was_refused_before(
+    cluster, alice, command, monkeypatch
+):
+    """She orders from the follower, where a refusal by her receiver uses no ID up."""
+
+    def ask_aside(*args, **fields):
+        has_begun.set()
+        return really_ask(*args, **fields)
+
+    has_begun, really_ask = threading.Event(), Session.ask_aside
+    with Client(cluster.credential("b", "alice")) as sender, ThreadPoolExecutor() as pool:
+        place = partial(sender.create_measure, "a", "alice", pairs=1, id="job", **PATIENT)
+        with pytest.raises(Refused, match="not_accepting"):
+            place()
+        monkeypatch.setattr(Session, "ask_aside", ask_aside)
+        call = pool.submit(place, wait=True)
+        has_begun.wait()
+        assert command("cancel", "b/alice/job")[0] == 0
+        alice.accept("b/alice")
         with pytest.raises(Unanswered, match="cancelled"):
             call.result()

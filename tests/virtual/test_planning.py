@@ -141,17 +141,20 @@ def calls_of_the_lead(windows, orders):
 
 
 def test_no_step_multiplies_windows_by_orders():
-    """What ten times the windows add to a step must not grow with ten times the orders."""
+    """What ten times the windows add to a step must not grow with ten times the orders.
+
+    Luck with photons moves a step by 3%. One walk of windows times orders would add over 7%.
+    """
 
     def added_by_windows(orders):
         few, many = calls_of_the_lead(100, orders), calls_of_the_lead(1000, orders)
-        return {step: many[step] - few[step] for step in few}
+        return {step: (many[step] - few[step], few[step] // 20) for step in few}
 
     calls_of_the_lead(1, 2)  # which fills the caches of plans
     usual, tenfold = added_by_windows(6), added_by_windows(60)
-    assert usual["epoch"] < 900 * 300
-    for step, calls in tenfold.items():
-        assert calls < 1.5 * max(usual[step], 0) + 900 * 5, step
+    assert usual["epoch"][0] < 900 * 300
+    for step, (calls, luck) in tenfold.items():
+        assert calls < 1.5 * max(usual[step][0], 0) + max(900 * 5, luck), step
 
 
 def test_an_order_that_has_lost_its_place_takes_no_qubits_of_a_later_window():
@@ -180,6 +183,18 @@ def test_a_clock_that_is_ahead_books_no_window_over_another():
     early = cluster.app("a", "key").order("b", SENSING, window="w")
     run_to_end(cluster, early)
     assert early.declined.reason is Reason.WINDOW_CLOSED and early.declined.retry_after_ms
+
+
+def test_a_clock_that_was_ahead_takes_no_free_time_from_a_window():
+    cluster = network()
+    desk = Desk(cluster, "b")
+    cluster.nodes["a"].skews_ns.append(2 * HOUR_S * SECOND)
+    assert desk.reserve("w", 120, 0, 1, 8 * HOUR_S).windows
+    cluster.nodes["a"].skews_ns.clear()
+    cluster.run(2)
+    order = cluster.app("b").order("a", SENSING, window="w")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert Desk(cluster, "a", "key").reserve("w", 120, 0).refusal
 
 
 def test_a_batch_of_measured_pairs_seldom_walks_bookings_times_queued_orders(monkeypatch):

@@ -21,6 +21,8 @@ from entlink.monitor.wording import tell
 from entlink.runtime.config.layout import Layout
 
 _OPEN = "running", "undecided"
+_MAY_BE_TRIED = "unknown", "refused", "failed"
+"""A call may wait under such a name before its first try, when no node knows of it."""
 _LOOKS, _LOOK_AGAIN_S = 20, 0.05
 _LOOKS_FOR_A_TRY = _LOOKS + round(LONGEST_PAUSE_NS / SECOND / _LOOK_AGAIN_S)
 
@@ -61,7 +63,7 @@ async def _cancel(layout: Layout, order: str, timeout_s: float) -> Explanation:
         return await probe.ask(lambda client: client.cancel(order))
 
     story = await investigate(layout, order, timeout_s)
-    if story.outcome == "unknown" or _waits(story):  # A call can also wait before its first try.
+    if story.outcome in _MAY_BE_TRIED or _waits(story):
         await ask(layout, origin_of(order), cancel, timeout_s)
         for _ in range(_LOOKS_FOR_A_TRY):
             if not _waits(story := await investigate(layout, order, timeout_s)):

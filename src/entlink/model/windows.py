@@ -30,7 +30,7 @@ class Window(Struct, frozen=True, omit_defaults=True):
     removals: int = 0
     """How often the link had been removed when the window was reserved."""
     granted_ms: int = 0
-    """When it was reserved, if that was after its start. It has none of the time before."""
+    """It has none of the time before, which a window that seemed to be over had."""
 
     @property
     def holds_from_ms(self) -> int:

@@ -117,10 +117,10 @@ class LeadWindows:
         wall_ms, link_now = self._guard.read_clock(now) // MS, end.clock.at_least(now)
         if not wall_ms < window.end_ms <= wall_ms + MAX_AHEAD_MS:
             return WindowRefused(wish.number, refusal(Reason.WINDOW_CLOSED))
-        if (
-            window.start_ms < wall_ms
-        ):  # That time is not judged, and a wrong clock can return to it.
-            window = replace(window, granted_ms=wall_ms)
+        # Windows that are over are not judged, but a wrong clock can return to their time.
+        ends = (each.end_ms for each in end.book.windows.values() if not each.ended)
+        taken_ms = max((ms for ms in ends if window.start_ms < ms <= wall_ms), default=0)
+        window = replace(window, granted_ms=taken_ms)
         new = _slice(window, link := self._policy.calibrated)
         if reason := _dead_end(link, new.part, new.qubits):
             return WindowRefused(wish.number, refusal(reason))
