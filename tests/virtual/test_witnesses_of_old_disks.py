@@ -3,10 +3,13 @@
 import pytest
 
 from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.search.sweep import sweep
 from entlink.lab.virtual.timing import Timing
+from entlink.link.milestones import Milestones
 from entlink.model.orders import Reason, Terms
 from entlink.runtime.faults import Fault
 from entlink.wire import client_messages as wire
+from entlink.wire.station_messages import Reached
 from tests.support.bills import fulfil, recorded_cluster
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.virtual import ONE_PAIR, audited, key, run_to_end
@@ -239,3 +242,10 @@ def test_both_ends_get_an_order_of_a_returning_disk_though_its_catch_up_breaks_o
     cluster.run(3)
     for node in "ab":
         assert states(cluster, cluster.operator(node), [order]) == {"fulfilled"}
+
+
+def test_the_search_finds_a_station_that_is_no_witness(monkeypatch):
+    says = Milestones.station_says
+    monkeypatch.setattr(Milestones, "station_says", lambda m, _, now: says(m, Reached({}), now))
+    results = sweep(range(99), 1, "histories")
+    assert any(failure.kind == "contradiction" for each in results for failure in each.failures)
