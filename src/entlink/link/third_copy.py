@@ -170,6 +170,9 @@ class ThirdCopy:
                 changed.append(mine)
         for record in filter(self._is_lost, copies.unfinished):
             self._revived.add(record.opened)
+            if record.revision < record.opened:  # An end that was alone has sent only its terms.
+                record.revision, record.ended = record.opened, True
+                record.failure = Reason.HISTORY_LOST
             changed += filter(None, [save(from_backups(record))])
         if changed:  # Only a catch-up can take in decisions that this epoch has not stamped.
             _log.warning("%s: a record store knows more of %s", book.link, changed[0].name)
@@ -182,11 +185,11 @@ class ThirdCopy:
             self._decide(None, now)
 
     def _is_lost(self, record: Record) -> bool:
-        """Whether to bring this open order back. An end that was alone sent only its terms."""
+        """Whether to bring this open order back."""
         book, name = self._book, record.ticket.name
         is_absent = book.is_whole and not (book.has(name) or book.may_lack(name))
         has_room = len(self._revived) < _MAX_REVIVED and record.opened not in self._revived
-        return is_absent and has_room and record.revision >= record.opened
+        return is_absent and has_room
 
     def _forget_names(self, _: None, now: int) -> None:
         self.lost_names = b""

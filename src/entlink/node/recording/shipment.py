@@ -173,7 +173,7 @@ class Shipment:
                 self._add_hurried(batch, end, sent, now)
             if end.coverage.mark is not sent.mark:
                 size += self._add_span(batch, end, sent, now)
-            if end.milestones.safe is not sent.reach:
+            if end.milestones.safe is not sent.reach and end.book.covered.began_ms < NEVER:
                 size += self._add_reach(batch, end, sent)
         return size
 
