@@ -91,3 +91,18 @@ def test_a_home_that_is_closed_is_not_searched_for_a_certificate(open_host, monk
         open_host("postgresql://me@127.0.0.1/bills?sslmode=verify-full")
     with pytest.raises(NotADirectoryError):
         stat(given["sslcert"])
+
+
+@pytest.mark.parametrize("is_in_url", [False, True])
+def test_the_systems_trust_store_is_given_no_weaker_mode(open_host, monkeypatch, is_in_url):
+    given = {}
+
+    def connect(**settings):
+        given.update(settings)
+        raise psycopg.OperationalError
+
+    monkeypatch.setattr(psycopg, "connect", connect)
+    monkeypatch.setenv("PGSSLROOTCERT", "ca.pem" if is_in_url else "system")
+    with pytest.raises(StoreError):
+        open_host("postgresql://me@127.0.0.1/bills" + "?sslrootcert=system" * is_in_url)
+    assert given and "sslmode" not in given

@@ -66,6 +66,18 @@ def test_the_stores_form_one_ring_whichever_recorder_has_the_database(tmp_path, 
     assert {twin_of(network, name) for name in network.recorders} == {FIRST, SECOND, THIRD}
 
 
+@pytest.mark.parametrize(
+    "setting", ["host=/run/new", "port=2", "dbname=new", "options=-cx", "user=you"]
+)
+def test_a_second_database_is_refused_if_only_a_setting_names_it(tmp_path, setting):
+    url = "postgresql://me:pw@/old?host=/run/old&port=1"
+    layout = create_network(tmp_path, PAIR, records=url)
+    with pytest.raises(NetworkError, match="only one database"):
+        changes.add_recorders(layout, f"{url}&{setting}")
+    assert load_url(layout) == url
+    changes.add_recorders(layout, url.replace("pw", "other") + "&sslmode=require")
+
+
 def test_a_second_database_is_refused_and_the_first_keeps_its_password(tmp_path):
     layout = create_network(tmp_path, PAIR, records=(url := "postgresql://me:pw@127.0.0.1:1/old"))
     with pytest.raises(NetworkError, match="only one database"):

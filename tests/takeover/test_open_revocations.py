@@ -1,26 +1,22 @@
-"""A revocation that claims more than it has done. It is a known issue."""
+"""An export that cannot see what it replaces. It is a known issue."""
 
 import shutil
 
-from entlink.cli import revocation
-from tests.support.cluster import PATIENCE_S, eventually
+from entlink.runtime.config.keyring import load_keyring
 from tests.support.commands import command
 from tests.support.open_bugs import fails_if
-from tests.takeover.test_revoked_tokens import credential_of, is_denied
+from tests.support.sites import B
+from tests.takeover.test_revoked_tokens import come_back as come_back
 
 
-@fails_if("is_restored", "only etcd can tell the folder that it lacks a later token")
-def test_a_token_is_dead_if_the_command_says_so(site, monkeypatch, capsys, is_restored):
-    monkeypatch.setattr(revocation, "ANSWER_WITHIN_S", PATIENCE_S)
-    folder = site.first.directory
-    backup = shutil.copytree(folder, folder.with_name("backup"))
+@fails_if("is_copied", "only etcd or the target can tell the folder that it lacks later secrets")
+def test_an_export_from_a_backup_replaces_no_later_secrets(site, come_back, tmp_path, is_copied):
     assert command(site.first, "app", "renew", "alice", "b") == 0
-    site.export(*site.running)
-    renewed = credential_of(site)
-    eventually(lambda: not is_denied(renewed))
+    site.export(B)
+    current = load_keyring(host := site.layout(B), "b").token_digests
     site.etcd.kill()
-    if is_restored:
-        shutil.rmtree(folder)
-        backup.rename(folder)
-    said = site.said(capsys, "app", "remove", "alice", "b", status=2)
-    assert "may still work" in said or is_denied(renewed), said
+    come_back()
+    target = tmp_path / "out" if is_copied else host.directory
+    if command(site.first, "export", B, target) == 0 and is_copied:
+        shutil.copytree(target, host.directory, dirs_exist_ok=True)
+    assert load_keyring(host, "b").token_digests == current

@@ -15,6 +15,7 @@ from entlink.client.calls.waiting import ask
 from entlink.runtime import linux
 from entlink.runtime.config import changes, keyring, revocations
 from entlink.runtime.config.addresses import LOOPBACK
+from entlink.runtime.config.export import export_host
 from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.wire.client_messages import Ok, Revoke
 from tests.support.cluster import FAST, PATIENCE_S, eventually
@@ -173,6 +174,15 @@ def test_without_etcd_earlier_secrets_bring_no_token_back(cluster, capsys):
     assert is_denied(leaked)
 
 
+def test_without_etcd_a_node_that_moves_takes_its_revocations_along(cluster, tmp_path, capsys):
+    layout, leaked = cluster.layout, Credential.load(cluster.credential("b", "bob"))
+    revoke(cluster, "operator", leaked)  # Like a backup, the secrets do not show it.
+    assert command(layout, "move", "b", "--to", "127.0.0.2", "--now", "--force") == 0
+    assert "b has revoked this folder's token of bob" in capsys.readouterr().out
+    revoked = keyring.load_keyring(export_host(layout, "127.0.0.2", tmp_path / "new"), "b").revoked
+    assert revoked == (("bob", sha256(leaked.token.encode()).digest()),)
+
+
 @pytest.mark.parametrize("words", [("remove", "alice"), ("renew", "alice")])
 def test_a_repeat_tells_the_node_what_the_first_run_could_not(site, monkeypatch, capsys, words):
     site.board._etcd.change([site.board._notice("cooling/0", site.latest.parts_on(B))], {})
@@ -197,6 +207,15 @@ def test_a_host_that_goes_back_to_an_earlier_version_brings_no_token_back(site):
     site.start(B)
     eventually(lambda: not command(there, "takeover", "trust-files") and site.report("b"))
     assert is_denied(leaked)
+
+
+def test_a_removed_node_counts_until_its_host_has_stopped_it(site, capsys):
+    leaked, warden = credential_of(site, node="c"), cut_off_from_etcd(site, C)
+    changes.remove_node(site.first, "c")
+    assert f"may still work on {C}" in site.said(capsys, "app", "remove", "alice", status=2)
+    assert not is_denied(leaked)
+    os.kill(warden, signal.SIGCONT)
+    eventually(lambda: command(site.first, "app", "remove", "alice") == 0)
 
 
 def test_a_refused_removal_revokes_nothing(site, capsys):

@@ -11,7 +11,6 @@ from its neighbours, and they shut its former process out.
 
 import argparse
 import asyncio
-import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -21,19 +20,20 @@ from itertools import permutations
 from msgspec.structs import replace
 
 from entlink import Client, EntlinkError, InvalidRequest
-from entlink.cli import copies, steering, wishes
+from entlink.cli import copies, revocation, steering, wishes
 from entlink.cli.errors import CommandError
 from entlink.cli.init import name_new_stores, warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.cli.signals import tidying_on_signals
 from entlink.cli.takeover import keep_ways_back
+from entlink.cli.telling import listens
 from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
 from entlink.runtime import leaving
 from entlink.runtime.config import application_ids, changes, incarnations, placement
-from entlink.runtime.config.addresses import Endpoint, machine
+from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -84,6 +84,8 @@ def run(args: argparse.Namespace) -> int:
     reports = {node: each for node in hosts if isinstance(each := readings.get(node), Report)}
     application_ids.hear_nodes(layout, {n: each.first_generations for n, each in reports.items()})
     running = [*reports]
+    if not network.takeover:
+        revocation.hear_nodes(layout, running)
     have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
     were_held = [node for node in hosts if node in readings and _is_held(readings[node])]
     moving = hosts.keys() & have_run
@@ -232,7 +234,7 @@ def _check_are_lost(layout: Layout, network: Network, silent: Mapping[str, Readi
     """A node that does not answer is not lost if it listens, is stopped, or its host is up."""
     leased = Board(layout, network).notices().leased if silent and network.takeover else ()
     with ThreadPoolExecutor(max(len(silent), 1)) as pool:
-        listening = list(pool.map(_listens, map(network.node, silent)))
+        listening = list(pool.map(listens, map(network.node, silent)))
     problems = [
         f"{node} cannot be drained ({reading.why})"
         for (node, reading), listens in zip(silent.items(), listening, strict=True)
@@ -244,12 +246,6 @@ def _check_are_lost(layout: Layout, network: Network, silent: Mapping[str, Readi
             f"nothing was moved. {listed(problems)}.\nStart the node, or export to its present "
             "host. To leave its unsaved outcomes behind instead, add --now."
         )
-
-
-def _listens(node: Endpoint) -> bool:
-    with suppress(OSError), socket.create_connection((node.host, node.port), _ANSWER_WITHIN_S):
-        return True
-    return False
 
 
 def _is_held(reading: Reading) -> bool:

@@ -12,14 +12,14 @@ from typing import NamedTuple
 
 from entlink.cli.errors import CommandError
 from entlink.cli.reload import MAX_NAMED, POLL_S, announce
-from entlink.cli.telling import Copy, tell
-from entlink.runtime.config import changes, publishing, versions
+from entlink.cli.telling import Copy, ask_for_revoked, listens, tell
+from entlink.runtime.config import changes, files, incarnations, publishing, versions
 from entlink.runtime.config.board import Board, Notices
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import Network, is_node
 from entlink.runtime.config.network_file import peek_network
-from entlink.runtime.config.vault import load_outdated, readable_keyrings
+from entlink.runtime.config.vault import readable_keyrings, save_keyrings
 from entlink.runtime.errors import NetworkError, first_of
 
 HEARD_WITHIN_S = 2.0
@@ -63,10 +63,9 @@ def _revoke(layout: Layout, scope: Scope, edit: Edit) -> None:
         if not doomed:
             raise
         network = peek_network(layout)
-        copies = {Copy(host, node) for node in doomed for host in network.nodes[node].hosts}
-        silent = tell(layout, network, doomed, copies, ANSWER_WITHIN_S)
-        outdated = load_outdated(layout)  # They may have later tokens than this folder knows.
-        silent |= {copy for copy in copies if copy.node in outdated}
+        nodes = scope.nodes or network.nodes  # A folder from a backup does not know every token.
+        copies = {Copy(host, node) for node in nodes for host in network.nodes[node].hosts}
+        silent = tell(layout, network, doomed, copies, ANSWER_WITHIN_S, app=scope.app)
         result = (
             _warning(silent) if silent else "But each node has been told, and refuses the token"
         )
@@ -87,13 +86,31 @@ def confirm(layout: Layout, changed: list[str], scope: Scope, *, only_tokens: bo
         announce(layout, changed, excused=network.hosts if only_tokens else ())
     except CommandError as error:
         troubles.append(str(error))
-    if silent := silent and silent & _await_reports(layout, network, 0)[0]:
+    if silent:
+        copies, notices = _await_reports(layout, network, 0)
+    if silent := silent & copies | _removed_copies(layout, network, notices, scope):
         troubles.append(
             f"{_warning(silent)}. Run this again once that runs and reaches etcd, or once you have "
             "taken a host that is gone for good out of the network"
         )
     if troubles:
         raise CommandError(". ".join(troubles))
+
+
+def hear_nodes(layout: Layout, nodes: Sequence[str]) -> None:
+    """A node that moves leaves its host's list behind, and a folder from a backup lacks some."""
+    heard = ask_for_revoked(layout, nodes, ANSWER_WITHIN_S)
+    with files.locked(layout.directory):
+        old, new = readable_keyrings(layout, heard), {}
+        for node, keyring in old.items():
+            dead = [(app, digest) for app, digest in keyring.tokens if digest in heard[node]]
+            new[node] = keyring.with_revoked(dead)
+            for app in dict(dead):
+                print(
+                    f"{node} has revoked this folder's token of {app}. Replace it with "
+                    f"`entlink app renew {app} {node}`, or remove the application again."
+                )
+        save_keyrings(layout, new, old)
 
 
 def _tokens_of(layout: Layout, scope: Scope) -> dict[str, list[bytes]]:
@@ -158,6 +175,27 @@ def _copies_on(layout: Layout, network: Network, numbers: Mapping[str, int]) -> 
             if moves > len(places):  # It may have been on any of its hosts meanwhile.
                 places = [*entry.hosts, *(was.hosts if was else () if earlier else hosts)]
             copies |= {Copy(host, node) for host in hosts.intersection(places)}
+    return copies
+
+
+def _removed_copies(layout: Layout, network: Network, notices: Notices, scope: Scope) -> set[Copy]:
+    """Removed nodes whose hosts have not heard of that. No secret is left to tell them with."""
+    copies, reports = set[Copy](), notices.reports
+    for host in () if scope.nodes else {*reports, *notices.shut_out}:
+        number = reports[host].revision.number if host in reports else 0
+        if number >= network.revision.number:
+            continue
+        if earlier := versions.kept_before(layout, number):
+            copies |= {
+                Copy(host, node)
+                for node, at in earlier.nodes.items()
+                if node not in network.nodes and at.host == host
+                if scope.app in (None, *at.applications)
+                if host in network.hosts or listens(at)  # It may have left with its last node.
+            }
+        elif host in network.hosts:
+            removed = incarnations.removed_parts(layout, network).items()
+            copies |= {Copy(host, node) for node, at in removed if at == host and is_node(node)}
     return copies
 
 

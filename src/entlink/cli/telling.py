@@ -1,4 +1,4 @@
-"""Brings revoked tokens to the copies of nodes directly, past etcd."""
+"""Brings revoked tokens to the copies of nodes directly, past etcd, and asks nodes for theirs."""
 
 import asyncio
 import socket
@@ -11,7 +11,7 @@ import msgspec
 from entlink.client.aio import AsyncClient
 from entlink.client.calls import waiting
 from entlink.client.errors import EntlinkError
-from entlink.monitor.probe import listeners
+from entlink.monitor.probe import NoAnswer, NodeProbe, ask_each, listeners
 from entlink.runtime.config import revocations
 from entlink.runtime.config.addresses import Endpoint, family_of
 from entlink.runtime.config.hosts_keys import HostsKeys
@@ -20,9 +20,10 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.revocations import DIGESTS_A_NOTICE, Notice
 from entlink.runtime.departure import credential
 from entlink.runtime.errors import NetworkError
-from entlink.wire.client_messages import Ok, Revoke
+from entlink.wire.client_messages import Inspect, Ok, Report, Revoke
 
 _AT_ONCE = 128
+_CONNECT_WITHIN_S = 5
 _REPEAT_AFTER_S = 0.2
 _MAX_BYTES = 2048
 
@@ -41,10 +42,12 @@ def tell(
     copies: Iterable[Copy],
     timeout_s: float,
     unseen: Container[str] = (),
+    app: str | None = None,
 ) -> set[Copy]:
     """Returns those that have not confirmed it.
 
     An `unseen` host asks etcd before it first starts, so only a node that listens there counts.
+    With an `app`, a copy confirms only once it refuses all of its tokens, named or not.
     """
     keys, places = HostsKeys.load(layout, network), asyncio.Semaphore(_AT_ONCE)
 
@@ -53,11 +56,11 @@ def tell(
         address = Endpoint(copy.host, network.nodes[copy.node].port)
         warden = Endpoint(copy.host, network.hosts[copy.host].port)
         async with places:
-            if copy.host in unseen and not await _listens(layout, copy.node, address):
+            if copy.host in unseen and not await _is_there(layout, copy.node, address):
                 return True
             ways = [
-                asyncio.create_task(_tell_node(layout, copy.node, address, own, timeout_s)),
-                asyncio.create_task(_tell_warden(keys, copy.node, warden, own)),
+                asyncio.create_task(_tell_node(layout, copy.node, address, own, app, timeout_s)),
+                asyncio.create_task(_tell_warden(keys, copy.node, warden, own, app)),
             ]
             try:
                 with suppress(TimeoutError):
@@ -77,34 +80,62 @@ def tell(
     return asyncio.run(tell_all(sorted(copy for copy in copies if copy.host in network.hosts)))
 
 
-async def _listens(layout: Layout, node: str, address: Endpoint) -> bool:
+def listens(node: Endpoint) -> bool:
+    with suppress(OSError), socket.create_connection((node.host, node.port), _CONNECT_WITHIN_S):
+        return True
+    return False
+
+
+def ask_for_revoked(
+    layout: Layout, nodes: Iterable[str], timeout_s: float
+) -> dict[str, set[bytes]]:
+    """The digests of the tokens that each refuses for good, if it answers."""
+
+    async def question(probe: NodeProbe) -> Report | NoAnswer:
+        return await probe.ask(lambda c: c._run(waiting.ask(c, Inspect, Report, revoked=True)))
+
+    answers = asyncio.run(ask_each(layout, nodes, question, timeout_s)).items()
+    return {n: {*map(bytes.fromhex, at.revoked)} for n, at in answers if isinstance(at, Report)}
+
+
+async def _is_there(layout: Layout, node: str, address: Endpoint) -> bool:
     with suppress(EntlinkError):
         return bool(await listeners(credential(layout, node, address), 0))
     return False
 
 
 async def _tell_node(
-    layout: Layout, node: str, address: Endpoint, digests: Sequence[bytes], timeout_s: float
+    layout: Layout,
+    node: str,
+    address: Endpoint,
+    digests: Sequence[bytes],
+    app: str | None,
+    timeout_s: float,
 ) -> bool:
     with suppress(EntlinkError):
         await listeners(who := credential(layout, node, address), timeout_s)
         async with AsyncClient(who, timeout_s=timeout_s) as client:
-            await client._run(waiting.ask(client, Revoke, Ok, digests=[*map(bytes.hex, digests)]))
+            named = [*map(bytes.hex, digests)]
+            await client._run(waiting.ask(client, Revoke, Ok, digests=named, app=app))
             return True
     return False
 
 
 async def _tell_warden(
-    keys: HostsKeys, node: str, warden: Endpoint, digests: Sequence[bytes]
+    keys: HostsKeys, node: str, warden: Endpoint, digests: Sequence[bytes], app: str | None
 ) -> bool:
     """It asks until it is cancelled. A warden does not answer for a node that runs."""
     loop = asyncio.get_running_loop()
     with suppress(OSError), socket.socket(family_of(warden.host), socket.SOCK_DGRAM) as port:
         port.setblocking(False)
         await loop.sock_connect(port, (warden.host, warden.port))
-        for at in range(0, len(digests), DIGESTS_A_NOTICE):
-            some = tuple(digests[at : at + DIGESTS_A_NOTICE])
-            notice, answer = msgspec.msgpack.encode(Notice(warden.host, node, some)), b""
+        notices = [
+            Notice(warden.host, node, tuple(digests[at : at + DIGESTS_A_NOTICE]))
+            for at in range(0, len(digests), DIGESTS_A_NOTICE)
+        ]
+        notices += [Notice(warden.host, node, (), app)] if app else []
+        for notice in map(msgspec.msgpack.encode, notices):
+            answer = b""
             while answer != notice:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_REPEAT_AFTER_S):

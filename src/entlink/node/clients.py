@@ -92,6 +92,7 @@ class Clients(metaclass=Slotted):
         """How long fulfilled stored orders took on all links, including removed ones."""
         self.save_revocation: Callable[[frozenset[bytes]], str | None] = lambda _: None
         """It returns why it could not."""
+        self.revoked: Callable[[], frozenset[bytes]] = frozenset
 
     @property
     def seated(self) -> int:
@@ -194,6 +195,8 @@ class Clients(metaclass=Slotted):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
             return
         digests = frozenset(map(bytes.fromhex, request.digests))
+        if known := self.config.applications.get(request.app or ""):
+            digests |= {*known.token_digests}
         if why := self.save_revocation(digests):
             why = f"a restart could undo this, as the disk fails: {why}"
         connection.send(Error("invalid", why, request.ref) if why else Ok(request.ref))

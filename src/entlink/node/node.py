@@ -200,9 +200,11 @@ class Node(metaclass=Slotted):
             if link.end.replica.caught_up:  # The others do it with their housekeeping.
                 link.holders.cancel_for_removed_applications(now)
 
-    def use_revocations(self, save: Callable[[frozenset[bytes]], str | None]) -> None:
+    def use_revocations(
+        self, save: Callable[[frozenset[bytes]], str | None], saved: Callable[[], frozenset[bytes]]
+    ) -> None:
         """Only the node's own host can keep a token out of its later configurations."""
-        self._clients.save_revocation = save
+        self._clients.save_revocation, self._clients.revoked = save, saved
 
     def use_lifelines(self, is_alive: Callable[[str], bool | None]) -> None:
         """A host on a real machine can tell a client that is cut off from one that is gone."""

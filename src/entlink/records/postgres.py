@@ -120,10 +120,19 @@ def _certificate() -> dict[str, Any]:
 
 def _connect(settings: dict[str, Any]) -> psycopg.Connection[Any]:
     """By default libpq goes on without TLS after any failure, and not only if the server must."""
-    if not ({"sslmode", "service"} & settings.keys() or "PGSSLMODE" in os.environ):
+    if not _has_tls_mode(settings):
         try:
             return psycopg.connect(autocommit=True, sslmode="require", **settings)
         except psycopg.OperationalError as error:
             if not any(words in str(error) for words in _DECLINES_TLS):
                 raise
     return psycopg.connect(autocommit=True, **settings)
+
+
+def _has_tls_mode(settings: dict[str, Any]) -> bool:
+    """A service's file may name one, and the system's trust store stands for `verify-full`."""
+
+    def given(name: str) -> Any:
+        return settings.get(name, os.environ.get(f"PG{name.upper()}"))
+
+    return bool(given("sslmode") or given("service")) or given("sslrootcert") == "system"

@@ -2,17 +2,20 @@
 
 import re
 from typing import NamedTuple
+from urllib.parse import unquote
 
 _HOST = r"(?:\[[\w:.%]+\]|[\w.%-]*)(?::(?:[1-9]\d{0,4})?)?"
 _SETTING = r"(?:(?:user|pass|ssl|host|options|application)\w*=[^&]*|\w+=[^&@]*)"
 _URL = re.compile(
     rf"""(?P<scheme>postgres(?:ql)?://)
-    (?:(?![^@/]*\?\w+=)[^@/]*@|(?![^/]*@))  # libpq takes all before such an `@` for the user.
+    (?:(?![^@/]*\?\w+=)(?P<login>[^@/]*)@|(?![^/]*@))  # libpq takes all before such an `@` for it.
     (?P<place>{_HOST}(?:,{_HOST})*(?:/[^?@&=]*)?)
     (?:\?(?P<query>{_SETTING}(?:&{_SETTING})*&?)?)?""",
     re.VERBOSE,
 )
 _FOLDER = re.compile(r"host=[\w./%-]+")
+_CHOOSING = "host", "hostaddr", "port", "dbname", "service", "options", "user"
+"""A user can have a database or a schema of its own."""
 
 MALFORMED = (
     "that is no URL like postgresql://USER:PASSWORD@HOST:PORT/DATABASE?SETTING=VALUE. "
@@ -25,6 +28,8 @@ class DatabaseUrl(NamedTuple):
     """With its scheme, hosts, ports and database."""
     shown: str
     """The same, with any host that a setting names."""
+    choice: dict[str, str]
+    """What else decides which tables it leads to. Never show it."""
 
 
 def read_url(url: str) -> DatabaseUrl | None:
@@ -32,8 +37,11 @@ def read_url(url: str) -> DatabaseUrl | None:
     if not (found := _URL.fullmatch(url)):
         return None
     address = found["scheme"] + found["place"]
-    hosts = filter(_FOLDER.fullmatch, (found["query"] or "").split("&"))
-    return DatabaseUrl(address, "?".join([address, *hosts]))
+    settings = (found["query"] or "").split("&")
+    user = "user=" + (found["login"] or "").partition(":")[0]
+    values = {name: value for name, _, value in (each.partition("=") for each in (user, *settings))}
+    choice = {name: unquote(values.get(name, "")) for name in _CHOOSING}
+    return DatabaseUrl(address, "?".join([address, *filter(_FOLDER.fullmatch, settings)]), choice)
 
 
 def without_password(place: str) -> str:

@@ -193,4 +193,5 @@ class Console:
                 if 0 < app.first_id < ABOVE_GENERATIONS
             },
             store_troubles=self._links.recording.troubles(now),
+            revoked=sorted(map(bytes.hex, self._clients.revoked())) if request.revoked else [],
         )

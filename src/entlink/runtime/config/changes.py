@@ -164,6 +164,7 @@ def add_processors(layout: Layout) -> list[str]:
 def add_recorders(layout: Layout, url: str = "", host: str | None = None) -> list[str]:
     """Give a network its first recorders if it has none, and otherwise one more."""
     with _editing(layout) as (network, edit):
+        recorders.check_is_only_database(layout, network, url)
         if network.recorders or host:
             recorders.add(network, url, host, topology.new_port)
         else:

@@ -8,20 +8,22 @@ from msgspec.structs import replace
 
 from entlink.runtime.config import files, incarnations, publishing, upkeep
 from entlink.runtime.config.excerpts import excerpts
-from entlink.runtime.config.keyring import load_keyring, node_config
+from entlink.runtime.config.keyring import Keyring, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import is_settled, load_network
-from entlink.runtime.config.vault import among, check_up_to_date, load_outdated
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.config.network_file import is_settled, load_network, peek_network
+from entlink.runtime.config.vault import among, check_up_to_date, load_outdated, readable_keyrings
+from entlink.runtime.errors import NetworkError, first_of
 from entlink.runtime.progress import counted
 from entlink.system.paths import exists
+
+_MAX_NAMED = 20
 
 
 def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     """Copy the network file, and the secrets and credentials of the parts on `host`.
 
-    A host whose parts have all moved away gets only the network file, which stops them there.
+    A host whose parts have all moved or been removed gets only the network file, which stops them.
     With take-over, a host also gets the secrets of the parts for which it stands by.
     """
     export_hosts(layout, {host: directory})
@@ -58,6 +60,8 @@ def _export(
             if host not in held and host not in former:
                 network.placed_on(host)  # raises
         parts = {host: held.get(host, []) for host in directories}
+        for host, directory in directories.items():
+            _check_is_not_behind(layout, network, parts[host], Layout(directory))
         incarnations.note_export(layout, network, [at for some in parts.values() for at in some])
         first = None
         for host, directory in counted("Exporting to hosts", directories.items(), many=10):
@@ -92,6 +96,35 @@ def _check_target(network: Network, host: str, target: Layout) -> None:
         raise NetworkError(
             f"{directory} holds another host's secrets: give {host} a folder of its own"
         )
+
+
+def _check_is_not_behind(
+    layout: Layout, network: Network, parts: list[str], target: Layout
+) -> None:
+    """A first folder from a backup must not overwrite what may be the only current secrets."""
+    later = []
+    for part, theirs in readable_keyrings(target, parts).items():
+        if theirs.exported_at > network.revision.number or (
+            theirs.revoked and _holds_revoked(load_keyring(layout, part), theirs)
+        ):
+            later.append(part)
+    if later and _may_be_of(target, network):
+        raise NetworkError(
+            f"nothing was exported, as {target.directory} has later secrets of "
+            f"{first_of(later, _MAX_NAMED)} than this folder, which may be from a backup. "
+            "Copy secrets/PART.json and credentials/PART/ here from there"
+            + (", and start etcd if it is down" if network.takeover else "")
+        )
+
+
+def _holds_revoked(own: Keyring, theirs: Keyring) -> bool:
+    return not {*own.tokens}.difference(own.revoked or ()).isdisjoint(theirs.revoked or ())
+
+
+def _may_be_of(target: Layout, network: Network) -> bool:
+    with suppress(NetworkError):
+        return peek_network(target).id in ("", network.id)
+    return True
 
 
 def _export_secrets(

@@ -33,7 +33,7 @@ class Whereabouts(files.Versioned):
     stays: dict[str, Stay] = {}  # noqa: RUF012 (msgspec copies defaults)
     """The latest of each part that has been exported or moved."""
     former_hosts: list[str] = []  # noqa: RUF012
-    """The hosts that parts have left, which may still need the news."""
+    """The hosts that parts have left or were removed from, which may still need the news."""
 
 
 class Successor(files.Versioned):
@@ -66,7 +66,8 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
     stays = present_stays(network, network.incarnations.keys() & parts.keys()) | stays
     moved = [part for part in stays if machine(stays[part].host) != machine(parts[part].host)]
     application_ids.close_unheard(layout, moved)
-    former_hosts = sorted({*known.former_hosts, *(stays[part].host for part in moved)})
+    removed = (stay.host for part, stay in known.stays.items() if part not in parts)
+    former_hosts = sorted({*known.former_hosts, *removed, *(stays[part].host for part in moved)})
     numbers = dict(network.incarnations)
     for part, stay in stays.items():
         if number := max(numbers.get(part, 0), stay.incarnation + (part in moved)):
@@ -78,7 +79,7 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
     if numbers != network.incarnations:
         network.incarnations = numbers
         save_network(layout, network)
-    if moved or stays != known.stays:
+    if moved or (stays, former_hosts) != (known.stays, known.former_hosts):
         files.write_private({layout.whereabouts: Whereabouts(stays, former_hosts)})
 
 
@@ -146,6 +147,12 @@ def parts_that_may_have_run(
 
 def former_hosts(layout: Layout, network: Network) -> list[str]:
     return _load(layout, network).former_hosts
+
+
+def removed_parts(layout: Layout, network: Network) -> dict[str, str]:
+    """With take-over, the host that each had when it was last exported."""
+    stays, parts = _load(layout, network).stays, network.parts
+    return {part: stay.host for part, stay in stays.items() if part not in parts}
 
 
 def _load(layout: Layout, network: Network) -> Whereabouts:

@@ -17,6 +17,7 @@ from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import RECORDER_PREFIX, Network, RecorderEntry
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 DATABASE = "database"
 """The name of the one store that all recorders with a database share."""
@@ -108,13 +109,25 @@ def add(
     names = (f"{RECORDER_PREFIX}{number}" for number in itertools.count())
     name = next(each for each in names if each not in network.recorders)
     database = without_secrets(url) if url else ""
-    for other in {at.database for at in network.recorders.values()} - {"", database} if url else ():
-        raise NetworkError(
-            f"the network has its records in {other}, and can have only one database. To change "
-            "it, add a recorder with no --records, remove those of the database, and repeat this"
-        )
     network.recorders[name] = RecorderEntry(host, new_port(network, host), database=database)
     return name
+
+
+def check_is_only_database(layout: Layout, network: Network, url: str) -> None:
+    """All recorders read one URL, so another would strand the bills that they have."""
+    present = {at.database for at in network.recorders.values() if at.database}
+    if not (url and present):
+        return
+    is_same = present == {without_secrets(url)}
+    if is_same and exists(layout.database_url):
+        old, new = read_url(load_url(layout)), read_url(url)
+        is_same = not (old and new) or old.choice == new.choice
+    if not is_same:
+        raise NetworkError(
+            f"the network has its records in {min(present)}, and can have only one database. Give "
+            f"the URL that {layout.database_url} has. To change the database, add a recorder "
+            "with no --records, remove those of the database, and repeat this"
+        )
 
 
 def without_secrets(url: str) -> str:

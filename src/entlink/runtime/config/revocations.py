@@ -29,6 +29,8 @@ class Notice(Struct, frozen=True):
     host: str
     node: str
     digests: tuple[bytes, ...]
+    app: str | None = None
+    """With this, it also waits until the host has no other live token of that application."""
 
 
 def load(layout: Layout, node: str) -> frozenset[bytes]:

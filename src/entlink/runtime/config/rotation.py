@@ -23,6 +23,7 @@ from entlink.runtime.config.changes import editing
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.config.secret_marks import mark
 from entlink.runtime.config.vault import (
     SECRET_BYTES,
     SecretRotation,
@@ -49,7 +50,7 @@ def rotate(layout: Layout, phase: Phase) -> list[str]:
     """Returns the parts whose secrets changed."""
     with editing(layout) as network:
         old = load_keyrings(layout, network.parts)
-        fresh = _begin(layout, network, phase)
+        fresh = _begin(layout, network, phase, old)
         # By key, as a link may have changed its station since.
         shared = {key: new for each in fresh.keyrings.values() for key, new in each.shared.items()}
         keyrings = {
@@ -68,11 +69,12 @@ def rotate(layout: Layout, phase: Phase) -> list[str]:
         return changed
 
 
-def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
-    if (rotation := load_rotation(layout)) is None:
+def _begin(layout: Layout, network: Network, phase: Phase, held: dict[str, Keyring]) -> Vault:
+    if not ((rotation := load_rotation(layout)) and _is_under_way(rotation, held)):
         if phase != Phase.PREPARE:
             raise NoRotation(f"no rotation is under way: {Phase.PREPARE} comes first")
-        rotation = SecretRotation(issue_secrets(network, os.urandom), phase)
+        key = rotation.hosts_key if rotation and _has_unused_key(layout, network, rotation) else ""
+        rotation = SecretRotation(issue_secrets(network, os.urandom), phase, key)
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
         raise NetworkError(
@@ -89,6 +91,26 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
     if rotation.hosts_key:
         hosts_keys.add_key(layout, rotation.hosts_key.encode())
     return rotation.fresh
+
+
+def _is_under_way(rotation: SecretRotation, held: dict[str, Keyring]) -> bool:
+    """A backup can have the file of one that has ended, whose secrets are no longer fresh."""
+    return rotation.phase == Phase.RETIRE or any(
+        len(values) > 1 and not {*values}.isdisjoint(new.get(key, ()))
+        for part, fresh in rotation.fresh.keyrings.items()
+        if (own := held.get(part))
+        for table, new in ((own.shared, fresh.shared), (own.token_digests, fresh.token_digests))
+        for key, values in table.items()
+    )
+
+
+def _has_unused_key(layout: Layout, network: Network, rotation: SecretRotation) -> bool:
+    """An interrupted `prepare` leaves one. More of them would crowd out the key that is in use."""
+    if not (network.takeover and rotation.hosts_key):
+        return False
+    newest, *others = hosts_keys.read_keys(layout)
+    is_newest = bool(others) and newest == rotation.hosts_key.encode()
+    return is_newest and mark(others[0]) not in network.retired_keys
 
 
 def _merged(keyring: Keyring, fresh: Keyring, phase: Phase) -> Keyring:

@@ -71,7 +71,7 @@ class NodeHost(CoreHost):
         self._node.links.inherit(settings.baton.last, settings.baton.stops)
         if settings.baton.notes:
             self._node.use_ticket_notes(settings.baton.notes)
-        self._node.use_revocations(self._save_revocation)
+        self._node.use_revocations(self._save_revocation, lambda: self._settings.revoked)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain, self._note_move)
         self._loans: dict[str, bool] = {}

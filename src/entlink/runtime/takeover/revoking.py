@@ -9,13 +9,15 @@ import msgspec
 
 from entlink.runtime.config import files, revocations, secret_marks
 from entlink.runtime.config.board import Notices
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, is_node
 from entlink.runtime.config.revocations import Notice
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Caller, Question
 from entlink.runtime.takeover.errands import Errand
-from entlink.system.paths import matching
+from entlink.system.paths import exists, matching
 
 _MAX_WAITING = 1024
 
@@ -61,10 +63,17 @@ class Revocations:
             try:
                 if (notice := msgspec.msgpack.decode(data, type=Notice)).host == self._host:
                     self._keep(notice.node, notice.digests)
-                    if not locks.is_running(self._layout, notice.node):  # or it confirms itself
+                    is_running = locks.is_running(self._layout, notice.node)  # It confirms itself.
+                    if not (is_running or self._has_live_token(notice)):
                         confirm()
-            except (OSError, msgspec.DecodeError) as error:
+            except (OSError, NetworkError, msgspec.DecodeError) as error:
                 log.error("cannot save a revocation: %s", error)
+
+    def _has_live_token(self, notice: Notice) -> bool:
+        if not (notice.app and exists(self._layout.secrets(notice.node))):
+            return False
+        held = load_keyring(self._layout, notice.node).token_digests.get(notice.app, ())
+        return not revocations.load(self._layout, notice.node).issuperset(held)
 
     def _keep(self, node: str, digests: list[bytes] | tuple[bytes, ...]) -> None:
         if not revocations.load(self._layout, node).issuperset(digests):

@@ -161,3 +161,5 @@ class Report(BaseEvent):
     """The first generation of each upgraded application that may have had a namesake."""
     store_troubles: dict[str, str] = {}
     """By record store: that the node has a backlog for it, or has lately dropped records."""
+    revoked: list[str] = []
+    """If asked for: the SHA-256 digest of each revoked token, in hex."""

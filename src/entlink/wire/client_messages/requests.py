@@ -372,6 +372,8 @@ class Revoke(_Question):
         list[Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]], Meta(max_length=1024)
     ]
     """The SHA-256 digest of each token, in hex."""
+    app: Name | None = None
+    """Every token that the node has for this application is revoked too."""
 
 
 class Inspect(_Question, omit_defaults=True):
@@ -380,6 +382,8 @@ class Inspect(_Question, omit_defaults=True):
     peer: Name | None = None
     fresh: bool = False
     """The node first finds out whether each link's other parts answer. That can take a second."""
+    revoked: bool = False
+    """The report lists the node's revoked tokens."""
 
 
 class _AboutThePast(_Question, kw_only=True):
