@@ -81,7 +81,9 @@ def _restore_store(args: argparse.Namespace) -> int:
     place = own_store(layout := layout_of(args), args.node)
     with scratch_in(layout.store_file(args.node).parent, args.node) as scratch:
         if store_backups.restore(args.file, place, scratch):
-            print(f"The store was damaged, and is kept as {place.damaged_file}.")
+            print(
+                f"The store was damaged, and is kept as {place.damaged_file}. Its sound rows stay."
+            )
     print(f"{place.shown} now has all records of {args.file}.")
     return 0
 

@@ -40,7 +40,7 @@ _GARBLED = "Could not decode to UTF-8", "unsupported file format"
 _CHECKED_AT_ONCE = 500
 _CHECKED_WHOLE_BYTES = 1 << 30
 """The log of writes cannot be emptied during a read, so a larger file is only read in parts."""
-_IN_MIRROR = "checksum >= 0"
+IN_MIRROR = "checksum >= 0"
 """Every row meets this. No other query says so, and therefore none goes by a mirror."""
 _MIXED = -1
 """In place of a stamp, it marks the file as damaged for good. Closing it hides every other sign."""
@@ -96,8 +96,8 @@ class Sqlite(Database):
 
     def _create_mirror(self, table: Table, by: str, definition: str) -> None:
         columns, _, only = definition.partition(")")
-        mirrored = f"{columns}, checksum) {only + ' AND' if only else 'WHERE'} {_IN_MIRROR}"
-        self.run(f"CREATE INDEX {_trees(table, by)[1]} ON {table.name} {mirrored}")
+        mirrored = f"{columns}, checksum) {only + ' AND' if only else 'WHERE'} {IN_MIRROR}"
+        self.run(f"CREATE INDEX {trees(table, by)[1]} ON {table.name} {mirrored}")
 
     def find(self, table: Table, keys: Sequence[Values], start: int = 0) -> list[Any]:
         found = []
@@ -107,12 +107,10 @@ class Sqlite(Database):
             columns = ", ".join(f"column{n + 1}" for n in range(length))
             same = f"({table.names(length, start)}) = ({columns})"
             source = f"FROM {wanted} CROSS JOIN {table.name} t INDEXED BY {{}} WHERE {same}"
-            tree, mirror = _trees(table, table.names(1, start + length - 1) if start else "")
+            tree, mirror = trees(table, table.names(1, start + length - 1) if start else "")
             values = list(chain.from_iterable(some))
             rows = self.run(f"SELECT t.* {source.format(tree)}", *values)
-            mirrored = self.run(
-                f"SELECT checksum {source.format(mirror)} AND {_IN_MIRROR}", *values
-            )
+            mirrored = self.run(f"SELECT checksum {source.format(mirror)} AND {IN_MIRROR}", *values)
             found += self._checked(rows)
             self._compare(Counter(row[-1:] for row in rows), Counter(mirrored))
         return found
@@ -122,8 +120,8 @@ class Sqlite(Database):
 
     def check_whole(self, table: Table, where: str, *values: object, by: str = "") -> None:
         sql = f"SELECT count(*), sum(checksum) FROM {table.name} INDEXED BY {{}} WHERE {where}"
-        tree, mirror = map(sql.format, _trees(table, by))
-        self._compare(*self.run(f"{tree} UNION ALL {mirror} AND {_IN_MIRROR}", *values, *values))
+        tree, mirror = map(sql.format, trees(table, by))
+        self._compare(*self.run(f"{tree} UNION ALL {mirror} AND {IN_MIRROR}", *values, *values))
 
     def _compare(self, found: object, mirrored: object) -> None:
         if found != mirrored:
@@ -237,7 +235,7 @@ class Sqlite(Database):
         return StoreError(self.place, error) if isinstance(error, sqlite3.Error | OSError) else None
 
 
-def _trees(table: Table, by: str) -> tuple[str, str]:
+def trees(table: Table, by: str) -> tuple[str, str]:
     """The names of the primary key or of another index, and of its mirror."""
     tree = f"{table.name}_by_{by}" if by else f"sqlite_autoindex_{table.name}_1"
     return tree, f"{table.name}_{by or 'key'}_mirror"

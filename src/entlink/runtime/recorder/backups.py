@@ -7,6 +7,7 @@ from pathlib import Path
 
 from entlink.records import feed
 from entlink.records.database import StoreError
+from entlink.records.salvage import salvage
 from entlink.records.store import Store
 from entlink.records.tables import COUNTS
 from entlink.runtime.errors import NetworkError
@@ -57,6 +58,8 @@ def restore(path: Path, place: Place, scratch: Path) -> bool:
             stores.set_aside(place)
         with closing(stores.open_store(place)) as store:
             _pour(source, store)
+            if (aside := place.damaged_file) and exists(aside):  # also after an interrupted run
+                salvage(aside, store, stores.mark_of(place.network), now_s)
     return was_damaged
 
 

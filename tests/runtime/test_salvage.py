@@ -1,15 +1,16 @@
-"""What a restore leaves out of a record store. It is a known issue."""
+"""A restore over a damaged record store keeps what is sound in that."""
 
 import sqlite3
 from contextlib import closing
 
+import pytest
+
 from tests.runtime.test_recorder import FIRST, PAIR, SECOND, assert_stored
 from tests.support.commands import command
-from tests.support.open_bugs import fails_if
 from tests.support.traffic import assert_serves
 
 
-@fails_if("is_damaged", "a damaged store is set aside whole")
+@pytest.mark.parametrize("is_damaged", [False, True])
 def test_a_restore_keeps_the_sound_rows_that_its_backup_lacks(make_cluster, tmp_path, is_damaged):
     cluster, backup = make_cluster(PAIR), tmp_path / "backup.db"
     layout = cluster.layout
@@ -28,3 +29,4 @@ def test_a_restore_keeps_the_sound_rows_that_its_backup_lacks(make_cluster, tmp_
     assert command(layout, "restore", FIRST, backup) == 0
     with closing(sqlite3.connect(layout.store_file(FIRST))) as db:
         assert db.execute("SELECT count(*) FROM orders").fetchone() == (2,)
+        assert not db.execute("SELECT 1 FROM orders WHERE receiver = 'rot'").fetchall()
