@@ -626,3 +626,4 @@ A reader who had written none of these changes planted faults for each.
 - `test_a_noisy_link_keeps_a_slow_memory_warm_until_the_retry_that_it_names` rested on a lucky seed: it passed with 5 of 12 before the change, and 3 of 12 after. Its set-up now waits until the link vouches for the order, and it passes with all 12. Its demands are the same.
 - The budget of a measured order rose from 60,550 to 62,250 bytecodes, for a measured 62,163. Its news is now reviewed without a store too.
 - The seed search lets a look-up say `catching_up` for good only in its new cases, in which both stores were silent around the loss of that link's disks.
+- `test_a_token_is_dead_if_the_command_says_so` was an expected failure that asked for a warning or a dead token. `test_a_token_that_the_folder_does_not_know_is_revoked` replaces it, and asks for both.

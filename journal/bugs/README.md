@@ -1206,3 +1206,11 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [The guide's loop died if its node was down for long](guides-loop-dies-with-its-node.md)
 - [An edit succeeded although a node could not reload](edit-ignores-a-failed-reload.md)
 - [A proxy's error counted as a refusal by etcd](proxy-error-counts-as-refusal.md)
+- [A database's URL with `sslrootcert=system` kept the recorder down](system-trust-store-got-a-weaker-mode.md)
+- [A second database passed for the first if a setting named it](second-database-named-by-a-setting.md)
+- [An export from a backup overwrote a host's later secrets (partly open)](export-overwrote-later-secrets.md)
+- [A rotation in a folder from a backup replaced nothing](ended-rotation-was-repeated.md)
+- [A move from a backup brought a revoked token back](move-left-revocations-behind.md)
+- [A revocation without etcd named only the tokens that its folder knew](revocation-named-only-known-tokens.md)
+- [Removed nodes ran on, and took a revoked token](removed-nodes-ran-on-unnoticed.md)
+- [A restore gave up a damaged store's sound rows](restore-gave-up-sound-rows.md)
