@@ -627,3 +627,4 @@ A reader who had written none of these changes planted faults for each.
 - The budget of a measured order rose from 60,550 to 62,250 bytecodes, for a measured 62,163. Its news is now reviewed without a store too.
 - The seed search lets a look-up say `catching_up` for good only in its new cases, in which both stores were silent around the loss of that link's disks.
 - `test_a_token_is_dead_if_the_command_says_so` was an expected failure that asked for a warning or a dead token. `test_a_token_that_the_folder_does_not_know_is_revoked` replaces it, and asks for both.
+- `test_a_first_folder_from_a_backup_undoes_no_renewal` removed alice while etcd was down, and then expected her later token to work. That removal now revokes it, so the test removes bob there, and asks that his token is dead. The warning is checked in tests/takeover/test_restored_folder.py.

@@ -14,22 +14,27 @@ from tests.support.commands import command
 from tests.support.sites import B
 from tests.takeover.test_revoked_tokens import come_back as come_back
 from tests.takeover.test_revoked_tokens import credential_of, is_denied
-from tests.takeover.test_revoked_tokens import patience as patience
 
 
 @pytest.mark.parametrize("action", ["remove", "renew"])
-def test_a_token_that_the_folder_does_not_know_is_revoked(site, come_back, capsys, action):
+def test_a_token_that_the_folder_does_not_know_is_revoked(
+    site, come_back, monkeypatch, capsys, action
+):
     assert command(site.first, "app", "renew", "alice", "b") == 0
     site.export(*site.running)
     renewed = credential_of(site)
     eventually(lambda: not is_denied(renewed))
     site.etcd.kill()
     come_back()
-    with pytest.MonkeyPatch.context() as patch:  # The standby stays silent.
-        patch.setattr(revocation, "ANSWER_WITHIN_S", 5.0)
+    monkeypatch.setattr(revocation, "ANSWER_WITHIN_S", 3.0)  # The standby cannot confirm it.
+    standby = load_network(site.first).nodes["b"].standby
+
+    def is_revoked():
         said = site.said(capsys, "app", action, "alice", "b", status=2)
-    assert load_network(site.first).nodes["b"].standby in said.partition("may still work")[2]
-    eventually(lambda: is_denied(renewed))
+        assert standby in said.partition("may still work")[2]
+        return is_denied(renewed)
+
+    eventually(is_revoked)
 
 
 def test_an_export_without_etcd_keeps_the_hosts_later_secrets(site, come_back, capsys):

@@ -301,7 +301,8 @@ def test_a_first_folder_from_a_backup_undoes_no_renewal(site, come_back, capsys)
     assert command(site.first, "export", B, site.layout(B).directory) == 2
     assert command(site.first, "app", "add", "key", "a") == 0
     site.etcd.kill()
-    assert "may still work" in site.said(capsys, "app", "remove", "alice", "b", status=2)
+    assert "refuses the token" in site.said(capsys, "app", "remove", "bob", "b", status=2)
+    assert is_denied(credential_of(site, "bob"))
     site.etcd.start()
     shutil.copy(site.layout(B).secrets("b"), site.first.secrets("b"))
     assert command(site.first, "app", "add", "key") == 2  # Its credential is still the leaked one.
