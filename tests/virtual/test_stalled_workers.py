@@ -118,7 +118,9 @@ def test_a_program_behind_a_rotation_is_refused_too_unless_it_is_a_repeat(cluste
     assert client.answer_to(refused).get("code") == "busy"
     assert client.answer_to(done) == results
     cluster.run(1)
-    assert client.answer_to(refused).get("code") == "busy"
+    client.write(refused)
+    cluster.run(2)  # Its answer and the rotation's come from two workers, in either order.
+    assert [each.get("code") for each in client.events if each.get("ref") == 201] == 2 * ["busy"]
     assert client.run(move) == results["results"] == [0]
 
 
