@@ -340,6 +340,7 @@ What nodes record and report about how an order ended.
 
 - [A receiver that was away for the retention time never got the notice of a book](notice-expires-with-its-doubt.md)
 - [A faulty client could restore an order that its link could never have served](liar-restores-an-impossible-order.md)
+- [A fulfilled set was never restored on a link that had gained qubits](book-has-the-last-epochs-qubits.md)
 - [A pause made the nodes forget a ticket in doubt](pause-ages-a-doubt.md)
 - [A cancel denied an order that was in doubt](cancel-denies-a-ticket-in-doubt.md)
 - [A restored order was taken for another of its name](restored-order-is-taken-for-a-namesake.md)

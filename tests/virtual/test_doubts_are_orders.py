@@ -21,7 +21,7 @@ from tests.support.tickets import (
     stall,
     with_a_book,
 )
-from tests.support.virtual import audited, recorded, run_to_end
+from tests.support.virtual import audited, link, recorded, run_to_end
 from tests.virtual.test_tickets_in_doubt import (
     EITHER_END,
     ON_ONE_MACHINE,
@@ -189,3 +189,51 @@ def test_the_notice_waits_for_its_receiver_beyond_the_retention_time(node, is_re
     cluster.run(30)
     assert [order.name in notice.orders for notice in notices(cluster)] == [True] * (not is_removed)
     assert [end_at(cluster, end).book.shelf.doubts for end in "ab"] == [{}, {}]
+
+
+def recalibrate_from_one_qubit(cluster):
+    for qubits in 1, 20:
+        cluster.recalibrate(link(success_prob=2e-3, qubits=qubits, emitters=qubits))
+        cluster.run(2)
+
+
+def restart_while_removed(cluster):
+    for end in "ab":
+        cluster.reload(end, without=["a:b"])
+    crash(cluster)
+    cluster.run(2)
+    for end in "ab":
+        cluster.reload(end)
+    cluster.run(2)
+
+
+def crash_after_a_set(cluster, node):
+    """Returns whether the set was served from memory, in which case it must be restored."""
+    for _ in range(2):
+        assert run_to_end(cluster, place(cluster, node)) == ["fulfilled"]
+        cluster.run(0.1)
+    stall(cluster)
+    order = place(cluster, node)
+    cluster.run(0.2)
+    was_served = outcomes(cluster, node, order) == [("fulfilled", None)]
+    crash(cluster)
+    cluster.run(5)
+    if was_served:
+        assert outcomes(cluster, PEER[node], order) == [("fulfilled", None)]
+        assert {row.order: row.outcome for row in bill(cluster).orders}[order.name] == "fulfilled"
+    return was_served
+
+
+@EITHER_END
+@pytest.mark.parametrize("gain_qubits", [recalibrate_from_one_qubit, restart_while_removed])
+def test_a_set_is_restored_on_a_link_that_has_gained_qubits(node, gain_qubits):
+    cluster = with_a_book(node, stores=1)
+    gain_qubits(cluster)
+    assert crash_after_a_set(cluster, node)
+
+
+@EITHER_END
+def test_a_set_that_its_book_could_not_restore_waits_for_the_disks(node, monkeypatch):
+    book = issuer.TicketBook
+    monkeypatch.setattr(issuer, "TicketBook", lambda *fields: replace(book(*fields), qubits=1))
+    assert not crash_after_a_set(with_a_book(node, stores=1), node)

@@ -15,7 +15,7 @@ from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
-from entlink.model.tickets import TICKET_PAIRS
+from entlink.model.tickets import TICKET_PAIRS, may_use_ticket
 from entlink.model.time import NEVER
 from entlink.model.windows import Window
 from entlink.wire.usage import Counted
@@ -443,6 +443,11 @@ class TicketBook(Struct, frozen=True, array_like=True, tag=17):
     @property
     def key(self) -> tuple[int, int]:
         return self.nonce, self.number
+
+    def fits(self, terms: Terms) -> bool:
+        """One rule for serving an order and for restoring it, or a served one could be lost."""
+        is_too_large = terms.pairs > TICKET_PAIRS or (terms.together and terms.pairs > self.qubits)
+        return may_use_ticket(terms) and not is_too_large
 
     def seq_of(self, ticket: int) -> int:
         return self.seq + (ticket - self.first) * TICKET_PAIRS

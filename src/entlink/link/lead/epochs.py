@@ -130,7 +130,7 @@ class Epochs:
         self._hardware, self.active, self._seq = self._generations(), False, 1
         end.grants.end_epoch()
         end.replica.publish(self.current, Pace.TWICE)
-        end.tickets.enter(self.current, self._set_aside, end.calibration.qubits)
+        end.tickets.enter(self.current, self._set_aside, end.config.calibration.qubits)
 
     def is_equipped(self) -> bool:
         """Whether both ends still have the hardware sessions that the epoch was opened with.

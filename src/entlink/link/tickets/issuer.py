@@ -111,8 +111,7 @@ class Issuer:
             book, terms = issued.book, ticket.terms
             if book.first <= number < book.end and issued.is_safe and number not in issued.used:
                 is_theirs = book.receiver == ticket.receiver and book.app_id == ticket.app_id
-                fits = may_use_ticket(terms) and terms.pairs <= TICKET_PAIRS
-                return issued if is_theirs and fits and terms.round is None else None
+                return issued if is_theirs and book.fits(terms) and terms.round is None else None
         return None
 
     def _renew(self, lane: str, number: int, request: Request, now: int) -> None:

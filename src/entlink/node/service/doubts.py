@@ -12,7 +12,7 @@ from entlink.link.tickets.shelf import first_pair
 from entlink.model.limits import MAX_PARKED, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import MADE_UP, app_of, flow_of, origin_of
 from entlink.model.orders import REASONS_OF_ABSENCE, Reason
-from entlink.model.tickets import TICKET_PAIRS, lane_prefix, may_use_ticket
+from entlink.model.tickets import TICKET_PAIRS, lane_prefix
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
@@ -61,9 +61,7 @@ class DoubtedTickets:
         if not (doubt and terms and self._is_party(connection, doubt)):
             return False
         is_holder = name.startswith(_lanes_of(connection, said.client))
-        most = min(doubt.book.qubits, TICKET_PAIRS) if terms.together else TICKET_PAIRS
-        fits = not terms.objection and may_use_ticket(terms) and terms.pairs <= most
-        if not (is_holder and fits):
+        if terms.objection or not (is_holder and doubt.book.fits(terms)):
             return False
         verdict = RecordedVerdict("fulfilled")
         if said.outcome == "failed":
