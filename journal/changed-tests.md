@@ -628,3 +628,27 @@ A reader who had written none of these changes planted faults for each.
 - The seed search lets a look-up say `catching_up` for good only in its new cases, in which both stores were silent around the loss of that link's disks.
 - `test_a_token_is_dead_if_the_command_says_so` was an expected failure that asked for a warning or a dead token. `test_a_token_that_the_folder_does_not_know_is_revoked` replaces it, and asks for both.
 - `test_a_first_folder_from_a_backup_undoes_no_renewal` removed alice while etcd was down, and then expected her later token to work. That removal now revokes it, so the test removes bob there, and asks that his token is dead. The warning is checked in tests/takeover/test_restored_folder.py.
+
+## The synced seal
+
+- tests/virtual/test_brief_streams.py counts two more syncs, and allows the wait for one more. Its planted fault is now a seal that is told before it is synced.
+- The budgets of measured, refused and ticket orders rose by their measured costs.
+- The liar in tests/virtual/test_tickets_in_doubt.py restored 256 pairs together on 20 qubits. It now restores them one by one, and 21 together must be turned down.
+
+## Tests that depended on luck
+
+- `test_a_new_name_costs_no_read_however_many_are_kept_or_forgotten` has a constant secret, and `test_stations_keep_to_their_size_and_to_their_leads_host` a constant number of CPUs. `test_without_the_token_nothing_is_learnt_about_orders` waits for the recorders' lines.
+- `test_no_step_multiplies_windows_by_orders` failed by luck with photons, which moves a step by 3%. It now allows 5% of the step, and one walk of windows times orders would add over 7%.
+- `test_a_program_behind_a_rotation_is_refused_too_unless_it_is_a_repeat` took the first of two answers that come at the same instant. It now matches the answer by its `ref`.
+
+## Second readings
+
+A reader who had not written a change read it, and for most planted the fault that it must catch.
+
+| Changes | Verdict |
+|---|---|
+| The synced seal; defects in planning | The successors are as strict. |
+| Revocations | They are as strict, and caught each planted fault. The test of the bound does not show that a running node prunes. |
+| The first three tests that depended on luck | They are as strict. No test now takes the branch of `default_links_per_station` for few CPUs. |
+| The audit's pooled chances | With every risk stated at a third, it failed a run of 43,416 orders that the former audit passed. It passed one of 14,350 orders with 2.2 times the stated failures, so a short run says little. The unchanged product passed both. |
+| A database's URL; counted marks; a mistyped application | They are about as strict. |
