@@ -75,8 +75,7 @@ def test_waiting_orders_blame_their_absent_receiver(are_many):
     assert finish(cluster, calls) == {"not_accepting": len(calls)}
 
 
-@fails_if("restarts", "the node keeps the cancel of a waiting call only in its memory")
-def test_a_cancel_ends_another_clients_waiting_call(restarts):
+def cancelled_while_waiting():
     cluster = started()
     cluster.inject("dark", "a:b", for_s=8)
     cluster.app("a").order("b", key(1, 1000))
@@ -84,6 +83,22 @@ def test_a_cancel_ends_another_clients_waiting_call(restarts):
     call = cluster.app("a").wait("b", key(20), "job")
     cluster.run(0.02)
     cluster.operator("a").ask(wire.Cancel, order="a/app/job")
+    return cluster, call
+
+
+@fails_if("restarts", "the node keeps the cancel of a waiting call only in its memory")
+def test_a_cancel_ends_another_clients_waiting_call(restarts):
+    cluster, call = cancelled_while_waiting()
     if restarts:
         cluster.inject("kill", "a", for_s=0.1)
+    assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}
+
+
+@fails_if("are_many", "the node remembers only 1,024 for each application")
+def test_later_cancels_leave_that_cancel_in_force(are_many):
+    cluster, call = cancelled_while_waiting()
+    cluster.app("a").pause()
+    for number in range(1100 if are_many else 100):
+        cluster.operator("a").ask(wire.Cancel, order=f"a/app/other{number}")
+    cluster.app("a").resume()
     assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}

@@ -1,0 +1,68 @@
+"""Figures that are short, and are called `complete` even so. Each is a known issue."""
+
+from entlink.lab.virtual.bills import bill, proof_of
+from entlink.wire.queries import GetLevels
+from tests.support.bills import agreed, fulfil, recorded_cluster
+from tests.support.open_bugs import fails_if
+from tests.virtual.test_open_reports import TOO_GOOD
+from tests.virtual.test_usage_proofs import restart_both, unsupervised
+
+
+def assert_whole_or_in_doubt(cluster, orders):
+    found = bill(cluster)
+    billed = sum(row.fulfilled for row in found.rows)
+    assert billed == orders or found.links["a:b"].state != "complete"
+
+
+@fails_if("loses_its_store_too", "the link then seems to be a new one")
+def test_a_bill_shows_that_both_disks_were_lost(loses_its_store_too):
+    cluster = recorded_cluster()
+    fulfil(cluster, 2)
+    agreed(cluster)
+    (recorder,) = cluster.recorders
+    recorder.kill()
+    if loses_its_store_too:
+        recorder.replace_store()
+    restart_both(cluster, "wipe", "wipe")
+    cluster.run(2)
+    recorder.revive()
+    fulfil(cluster)
+    assert_whole_or_in_doubt(cluster, 3)
+
+
+@fails_if("is_unheard", "a machine's snapshot has the note of its clean stop")
+def test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop(is_unheard):
+    cluster = unsupervised()
+    fulfil(cluster)
+    agreed(cluster)
+    restart_both(cluster, "restart", "restart")
+    machines = {node: (node.disk.snapshot(), node._last_mark) for node in cluster.nodes.values()}
+    if is_unheard:
+        cluster.recorders[0].kill()
+    cluster.run(2)
+    fulfil(cluster)
+    cluster.run(5)
+    restart_both(cluster, "restart", "restart")
+    for node, (disk, node._last_mark) in machines.items():
+        node.disk.restore(disk)
+    cluster.run(2)
+    if is_unheard:
+        cluster.recorders[0].revive()
+    assert_whole_or_in_doubt(cluster, 2)
+
+
+@fails_if("is_unheard", "nobody else has heard of the refusal")
+def test_levels_show_that_a_disk_was_lost_with_a_refusal(is_unheard):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    agreed(cluster)
+    (recorder,) = cluster.recorders
+    recorder.kill()
+    cluster.app("a").order("b", TOO_GOOD)
+    cluster.run(0.1 if is_unheard else 70)
+    cluster.inject("wipe", "a", for_s=0.1)
+    cluster.run(1)
+    recorder.revive()
+    cluster.run(1)
+    (level,) = recorder.ask(GetLevels(), proof_of(cluster)).levels
+    assert level.refused == 1 or level.state != "complete"
