@@ -192,6 +192,21 @@ def test_soon_after_a_machine_was_full_each_link_admits_its_first_order(turn_ms,
     assert run_to_end(cluster, *orders) == ["fulfilled"] * len(links)
 
 
+@pytest.mark.parametrize("first_life", range(0, 64, 16))
+def test_a_lead_hears_the_lags_that_a_full_machine_held_back(first_life):
+    """A lead that kept its follower's old report refused an order in one life of 20."""
+    links = full_machine.LINKS[:4]
+    for life in range(first_life, first_life + 16):
+        cluster = Cluster(links, seed=life)
+        cpus = cluster.confine(1, MS)
+        full_machine.offer(cluster, 40, 6, links)
+        cpus.turn_ns = MS // 50
+        cluster.run(1.2)
+        orders = [cluster.app(each.a).order(each.b, full_machine.FOUR_PAIRS) for each in links]
+        run_to_end(cluster, *orders)
+        assert not refusals(orders), life
+
+
 @pytest.mark.parametrize("turn_ms", [100, 400])
 def test_long_stalls_do_not_take_the_blame_for_a_slow_disk(turn_ms):
     causes, terms = [], key(10, 20_000)

@@ -36,6 +36,7 @@ class Follower:
         self._timing = peer.FollowerTiming()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
+        self._withheld: set[str] = set()  # applications whose news waits while the machine is full
         self._unheard: dict[int, peer.Freed] = {}  # by first half, those that the lead may lack
         end.ration.on_calm = end.herald_delays.doubt
 
@@ -86,7 +87,7 @@ class Follower:
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
-        self._timing = peer.FollowerTiming()
+        self._timing, self._withheld = peer.FollowerTiming(), set()
 
     def peer_restarted(self) -> None:
         """A new lead knows of no holds."""
@@ -127,6 +128,9 @@ class Follower:
         """The lead hears of the applications that use this link, and of any that are far away."""
         lags, told = self._end.host.lags.by_app, self._lags
         apps = [app for app in apps if app in lags and (app in told or lags[app].is_far)]
+        if self._withheld and not self._end.host.load.strain.delay_ns:
+            apps += sorted(self._withheld & lags.keys())
+            self._withheld.clear()
         if any(lags[app] != told.get(app) for app in apps):
             self._report_timing(apps, Pace.TWICE, now)
 
@@ -145,6 +149,8 @@ class Follower:
             self._timing, self._timed_at = timing, now
             told |= news
             end.peer.send(replace(timing, lags=news), pace)
+        else:
+            self._withheld.update(news)
         if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
             pause_ns = RETIME_EVERY_NS + load.rest_ns(end.peer.budget.idle_pause_ns)
             end.alarms.setdefault((self._retime_device, None), now + pause_ns)
