@@ -142,6 +142,28 @@ def test_only_one_burst_of_failures_counts_as_one_order(times_s, is_found):
     assert denied(scenario, lambda _: None), "every refusal counts"
 
 
+@pytest.mark.parametrize(
+    ("is_announced", "is_refused", "is_found"),
+    [(True, False, False), (False, False, True), (False, True, True), (True, True, True)],
+)
+def test_an_order_that_reached_its_receiver_had_a_place(is_announced, is_refused, is_found):
+    """A burst meets a link with room for one. The first order is never acknowledged."""
+    tight = Terms("keep", 1, 0.9, 28, together=True, hold_ms=5, confidence=0.5)
+    link = structs.replace(LINK, qubits=1, emitters=1, km=10, attempt_hz=100_000, success_prob=0.01)
+    order = poisson({"modest": 1}, tight, link).orders[0]
+    scenario = Scenario([link], [structs.replace(order, at_s=s) for s in [1] * 24 + [7]])
+    t, name = SECOND - 1, f"{order.node}/{order.app}/first"
+    who = order.node, order.app, name
+    first = [r.Submitted(t, *who, order.peer, order.app, asked(tight))]
+    if is_announced:
+        first.append(r.Incoming(t + 20 * MS, order.peer, order.app, name, asked(tight)))
+    if is_refused:
+        first.append(r.Refused(t + 21 * MS, *who, "overloaded", 0.5))
+    else:
+        first.append(r.Outcome(t + 21 * MS, *who, "failed", "deadline"))
+    assert bool(denied(scenario, lambda _: None, settings=first)) == is_found
+
+
 @pytest.mark.parametrize("load", [1.1, 1.5, 3])
 @pytest.mark.parametrize("applications", [1, 6, 20, 1000])
 @pytest.mark.parametrize(

@@ -79,7 +79,10 @@ class _Claim:
 
     @property
     def admitted(self) -> bool:
-        return self.story.acknowledged_at is not None
+        """An order that reached its receiver had a place, even if its answer came too late."""
+        story = self.story
+        was_announced = bool(story.receiver and story.receiver.incoming) and not story.refusal
+        return story.acknowledged_at is not None or was_announced
 
     @property
     def counts_until(self) -> float:
@@ -104,7 +107,7 @@ def check_fairness(
     if rights.has_limits:
         here = [each for each in windows if link_between(each.node, each.peer) == link]
         _mark_near_limits(physics, rights, claims, here)
-    answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
+    answers_s = sorted(each.answered - each.at for each in claims if each.story.acknowledged_at)
     quick_s = answers_s[len(answers_s) // 4] if answers_s else None
     sync_s = disruptions.machines.save_s(link, quick_s)
     groups: defaultdict[tuple[str, int | None], list[_Claim]] = defaultdict(list)
