@@ -652,3 +652,4 @@ A reader who had not written a change read it, and for most planted the fault th
 | The first three tests that depended on luck | They are as strict. No test now takes the branch of `default_links_per_station` for few CPUs. |
 | The audit's pooled chances | With every risk stated at a third, it failed a run of 43,416 orders that the former audit passed. It passed one of 14,350 orders with 2.2 times the stated failures, so a short run says little. The unchanged product passed both. |
 | A database's URL; counted marks; a mistyped application | They are about as strict. |
+- The audit of shares now counts an order as admitted if it reached its receiver and was not refused. That ends the false alarm of seed 97002111 (12 of 2,500 lives before, none after), so its expected failure in checks/open_bugs is gone. The test of 40 lives is unchanged, and a link that refuses a whole burst is still found.

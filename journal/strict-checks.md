@@ -21,7 +21,7 @@ Lower limits showed a fifteenth table, which only fills once another has overflo
 **Full CPUs** excuse a refusal for `cpu` only if other work made over half of the load. Any other such refusal is unverified, as it was in 0.4.0. No test depended on the old excuse, but for one that forges its load.
 
 **A lost burst** counted as one order, because its orders are not independent trials. That is true of failures, which can share one drought. A refusal is the link's own choice, so each counts again.
-That brings back the alarm of seed 97002111, whose needless refusal is now a known issue. Seeds 5000 to 8999 raised no other.
+That brings back the alarm of seed 97002111, which was later [traced to the audit](bugs/audit-misses-an-unanswered-admission.md). Seeds 5000 to 8999 raised no other.
 
 **The wait for the store** after both ends have restarted was first allowed only in the test for standstills. Seed 7384 of `standing` then lost 41 periods to it. It is now one spell, which all tests of progress use.
 

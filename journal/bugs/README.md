@@ -597,6 +597,7 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 
 ## Overload
 
+- [After a full machine, a lead kept an application's old lag](full-machine-leaves-lead-a-stale-lag.md)
 A node is short of CPU, or one client costs it too much.
 
 - [Thousands of ticket books stopped a link, and then its tickets](many-books-stop-a-link.md)
@@ -1027,6 +1028,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Nine false alarms of the audit and the search](audit-false-alarms-traced.md)
 - [The checks of groups passed planted faults](checks-of-groups-gave-way.md)
 - [The audit did not check a group's hold](audit-misses-a-groups-hold.md)
+- [The audit took a link for idle, although it had admitted an order](audit-misses-an-unanswered-admission.md)
 - [The audit did not know that a removal had stopped an order](audit-misses-a-removal.md)
 - [The checks blamed the library for waits for a CPU](checks-miss-waits-for-a-cpu.md)
 

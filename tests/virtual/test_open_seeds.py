@@ -96,7 +96,7 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
 
 @pytest.mark.timeout(0)
 def test_an_idle_link_serves_some_of_a_burst_of_tight_orders():
-    """One order alone has a chance of 0.84, and asks for 0.5. One life in 200 fails."""
+    """One order alone has a chance of 0.84, and asks for 0.5."""
     case = case_of(97002111, "mixed", True)
     for life in range(40):
         assert run_case(replace(case, seed=life)).failures == [], life
