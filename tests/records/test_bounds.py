@@ -89,6 +89,26 @@ def test_a_full_store_prunes_its_oldest_finished_rows_and_says_so(open_host, new
     assert [(r.fulfilled, r.running, r.state) for r in host.usage()] == [(8000, 1, "complete")]
 
 
+@pytest.mark.parametrize("end", ["comes", "is_lost"])
+def test_a_pruned_hour_is_complete_while_its_order_runs(open_host, new_place, end):
+    host = open_host(new_place(), 1, START_MS // 1000 + 5400)
+    running, short = both = numbered([order(1, "running", terms=MEASURED), order(2)])
+    host.send(short, open=[running])
+    host.vouch(open=[running], of=both)
+    for _ in range(2):
+        assert [(r.fulfilled, r.running, r.state) for r in host.usage()] == [(1, 1, "complete")]
+        host.keep_house()
+        assert host.rows() == []
+    if end == "comes":
+        host.send(*numbered([order(1, terms=MEASURED)]))
+    host.now_s += 10
+    host.vouch(of=both)
+    for _ in range(2):
+        expected = (2, "complete") if end == "comes" else (1, "incomplete")
+        assert [(row.fulfilled, row.state) for row in host.usage()] == [expected]
+        host.keep_house()
+
+
 def test_time_that_was_pruned_before_a_span_covered_it_stays_a_gap(open_host, new_place):
     host = open_host(new_place(), 1)
     list(fill(host, 2, each=1))

@@ -11,7 +11,7 @@ import pytest
 from entlink.records import feed
 from entlink.records.database import StoreError
 from entlink.records.tables import TABLES
-from entlink.wire.queries import FollowOrders, GetUsage
+from entlink.wire.queries import Failure, FollowOrders, GetUsage, ListOrders
 from tests.support.recording import MEASURED, numbered, order
 
 
@@ -88,6 +88,43 @@ def test_a_writer_that_has_been_idle_since_the_dump_notices_too(open_host, postg
     restore(operator, "TRUNCATE")
     with pytest.raises(StoreError, match="put back"):
         idle.send(order(2))
+
+
+def billed_host(open_host, postgres):
+    """It has an hour with stored sums, and one without."""
+    (host := open_host(postgres.new_database())).now_s += 3600
+    host.send(*(both := numbered([order(1), order(3601)])))
+    host.vouch(of=both)
+    host.keep_house()
+    dump(host)
+    return host
+
+
+def assert_refused(host, open_host, words):
+    for question in GetUsage(), ListOrders(), FollowOrders():
+        found = host.ask(question)
+        assert isinstance(found, Failure) and words in found.message and not found.is_damage
+    with pytest.raises(StoreError, match=words):
+        open_host(host.place)
+
+
+@pytest.mark.parametrize("table", ["orders", "notes", "sums", "stale", "days", "entlink_counts"])
+def test_nothing_is_answered_while_a_restore_has_left_a_table_empty(open_host, postgres, table):
+    host = billed_host(open_host, postgres)
+    host.store.db.run(f"TRUNCATE {table}")
+    assert_refused(host, open_host, f"the rows of {table} are missing")
+    restore(host)
+    assert [(row.fulfilled, row.state) for row in open_host(host.place).usage()] == [
+        (2, "complete")
+    ]
+
+
+def test_nothing_is_answered_before_a_restore_has_added_the_keys(open_host, postgres):
+    host = billed_host(open_host, postgres)
+    host.store.db.run("DELETE FROM entlink_counts WHERE what = 'filled'")  # as in an old dump
+    host.store.db.run("TRUNCATE orders")
+    host.store.db.run("ALTER TABLE sums DROP CONSTRAINT sums_pkey")
+    assert_refused(host, open_host, "lack their primary keys")
 
 
 def empty_log(path):

@@ -169,18 +169,21 @@ def test_a_restored_store_fills_itself_from_the_nodes(is_lost):
     assert total(cluster).qubits_untimed == 0
 
 
+@pytest.mark.parametrize("sync_ms", [30, 100])
 @pytest.mark.parametrize("workers", [1, 3])
-def test_each_of_a_stream_of_questions_gets_its_proof(workers):
+def test_each_of_a_stream_of_questions_gets_its_proof(workers, sync_ms):
+    """On the slower disk, no mark counts before the last question has come."""
     cluster = recorded_cluster(STAR, timing=replace(Timing(), workers=workers))
     recorder, refs = cluster.recorders[0], []
     for peer in "bcd":
         acknowledged(cluster, "a", peer, key(10_000))
-    cluster.inject("disk_slow", "a", for_s=30, value=30)
+    cluster.inject("disk_slow", "a", for_s=30, value=sync_ms)
     for _ in range(40):
         recorder.post(lambda: refs.append(recorder.hurry()))
         cluster.run(0.001)
     cluster.run(0.5)
     assert recorder.core.proof(refs[-1]).keys() >= cluster.links.keys() and len(cluster.links) == 3
+    assert len(recorder.core.proof(refs[-1])) == 9  # Each link's two ends have answered too.
 
 
 def test_a_store_that_is_up_to_date_is_sent_nothing_again(monkeypatch):

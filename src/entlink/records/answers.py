@@ -1,6 +1,6 @@
 """Answers the questions of `wire/queries.py`, each from one moment of the store. None writes."""
 
-from entlink.records import feed, listing, reading
+from entlink.records import feed, listing, reading, wholeness
 from entlink.records.coverage import Proof
 from entlink.records.database import StoreError
 from entlink.records.store import Store
@@ -13,6 +13,7 @@ from entlink.wire.queries import Answer, Failure, Question, StoreState
 def answer(store: Store, question: Question, now_s: int, proof: Proof | None = None) -> Answer:
     try:
         with store.db.transaction(writes=False):
+            wholeness.check(store.db)
             match question:
                 case queries.GetUsage():
                     return reading.Reading(store, question.of, now_s, proof).usage(question)

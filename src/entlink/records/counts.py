@@ -3,8 +3,11 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from entlink.records import frozen, sums, tables
 from entlink.records.ahead import ReadAhead
+from entlink.records.coverage import Known
 from entlink.records.database import Database, marks
 from entlink.records.rows import LAPSED
 from entlink.records.tables import COUNTED, FROZEN, REFUSALS, Entries, NoteKey
@@ -13,12 +16,15 @@ from entlink.wire.usage import HOUR_MS
 
 _SERIES, _REVISED, _REFUSED, _REPLACED = range(4)
 SHORT = 0
-"""In the table of sums, a row for so many hours says that its hour is short."""
+"""In the table of sums, a row for so many hours has its hour's `Shortfall`, if there is any."""
+_YES = bytes(1)
 
 
 class Shortfall(NamedTuple):
     of_orders: bool
     of_refusals: bool
+    unfinished: tuple[int, ...] = ()
+    """The `opened` of the pruned orders that had not ended. The hour is short once one lapses."""
 
 
 def notes_of(link: str, counts: Counts) -> Iterator[tuple[NoteKey, Entries]]:
@@ -45,12 +51,14 @@ def shortfall(source: ReadAhead, hour: int, link: str) -> Shortfall:
             is_pruned = True
     series, revised, refusals, replaced = counted
     held = sums.to_freeze(source.db, hour, link) if is_pruned else None
+    unfinished: tuple[int, ...] = ()
     if held and held.has_frozen:
         has_orders = _are_frozen(held, series, revised, replaced)
+        unfinished = _unfinished(held, series)
     else:
         has_orders = _are_rows(source.db, hour, link, series, revised, replaced)
     has_refusals = all(refused.get(run, 0) >= count for run, (count,) in refusals.items())
-    return Shortfall(not has_orders, not has_refusals)
+    return Shortfall(not has_orders, not has_refusals, unfinished)
 
 
 def _are_rows(
@@ -79,12 +87,25 @@ def _are_frozen(held: sums.Held, series: Entries, revised: Entries, replaced: En
     if not held.is_whole or any(whole.get(key, 0) < count for key, (count, _) in series.items()):
         return False
     for opened in held.apart:
-        (_, _, decided, judged, lost, finished), _ = held.parts[opened]
+        (_, _, decided, judged, lost, _), _ = held.parts[opened]
         if [decided, judged - lost] < revised.get(opened, []):
             return False
-        if not finished and any(first <= opened <= last for first, (_, last) in series.items()):
-            return False
     return True
+
+
+def _unfinished(held: sums.Held, series: Entries) -> tuple[int, ...]:
+    awaited = (opened for opened in held.apart if not held.parts[opened][0][-1])
+    return tuple(o for o in awaited if any(a <= o <= last for a, (_, last) in series.items()))
+
+
+def _packed(found: Shortfall) -> tuple[bytes, bytes]:
+    awaited = msgpack.encode(found.unfinished) if found.unfinished else b""
+    return _YES if found.of_orders else awaited, _YES * found.of_refusals
+
+
+def _unpacked(orders: bytes, refusals: bytes) -> Shortfall:
+    unfinished = () if orders in (b"", _YES) else tuple(msgpack.decode(orders))
+    return Shortfall(orders == _YES, bool(refusals), unfinished)
 
 
 def refresh(db: Database, link: str, hours: list[int]) -> None:
@@ -92,13 +113,16 @@ def refresh(db: Database, link: str, hours: list[int]) -> None:
     of_hours = f"link = ? AND hours = {SHORT} AND hour IN {marks(len(hours))}"
     db.run(f"DELETE FROM sums WHERE {of_hours}", link, *hours)
     found = ((hour, shortfall(ReadAhead(db), hour, link)) for hour in hours)
-    db.put(tables.SUMS, [(link, SHORT, h, *map(bytes, each)) for h, each in found if any(each)])
+    db.put(tables.SUMS, [(link, SHORT, h, *_packed(each)) for h, each in found if any(each)])
 
 
 def short_hours(
-    source: ReadAhead, link: str, hours: range, stale: list[int]
+    source: ReadAhead, link: str, known: Known, hours: range, stale: list[int]
 ) -> dict[int, Shortfall]:
     stored = sums.stored(source, link, SHORT, hours.start, hours.stop)
-    found = {hour: Shortfall(bool(orders), bool(refusals)) for hour, orders, refusals in stored}
+    found = {hour: _unpacked(orders, refusals) for hour, orders, refusals in stored}
     found |= {hour: shortfall(source, hour, link) for hour in stale}
+    for hour, each in found.items():
+        has_lapsed = any(known.has_lapsed(opened, hour * HOUR_MS) for opened in each.unfinished)
+        found[hour] = Shortfall(each.of_orders or has_lapsed, each.of_refusals)
     return {hour: each for hour, each in found.items() if any(each)}

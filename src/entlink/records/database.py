@@ -36,6 +36,8 @@ class Table(NamedTuple):
 class Database(ABC):
     place: str
     default_max_bytes: int
+    is_restored_by_table = False
+    """Whether others can see a restore that has loaded only some tables."""
 
     @contextmanager
     def transaction(self, *, writes: bool) -> Iterator[None]:
@@ -87,6 +89,10 @@ class Database(ABC):
     def layout(self, tables: Sequence[Table]) -> int:
         """A checksum of their definitions, if there are any and damage can change them."""
         return 0
+
+    def has_keys(self, tables: Sequence[Table]) -> bool:
+        """Whether each has its primary key."""
+        return True
 
     def _commit(self) -> None:
         self.run("COMMIT")

@@ -30,6 +30,7 @@ _DECLINES_TLS = "does not support SSL", "pg_hba.conf"
 
 class Postgres(Database):
     default_max_bytes = 100 * 10**9
+    is_restored_by_table = True
 
     def __init__(self, url: str) -> None:
         self.place = without_password(url)
@@ -53,6 +54,11 @@ class Postgres(Database):
     def has(self, table: Table) -> bool:
         tables = "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = ?"
         return bool(self.run(tables, table.name))
+
+    def has_keys(self, tables: Sequence[Table]) -> bool:
+        named = ", ".join(f"'{table.name}'::regclass" for table in tables)
+        sql = f"SELECT count(*) FROM pg_index WHERE indisprimary AND indrelid IN ({named})"
+        return bool(self.one(sql) == len(tables))
 
     def origin(self, table: Table) -> int:
         return int(self.one(f"SELECT pg_relation_filenode('{table.name}')::int8"))

@@ -159,7 +159,7 @@ class Reading:
             _, first, _ = _period(known.dropped_ms // HOUR_MS, per)
         if link not in self._short:
             hours, stale = range(first, of.until), self._stale.get(link, [])
-            self._short[link] = counts.short_hours(self._source, link, hours, stale)
+            self._short[link] = counts.short_hours(self._source, link, known, hours, stale)
         short = (hour for hour, each in self._short[link].items() if each.of_orders or refusing)
         times = first * HOUR_MS, of.until * HOUR_MS, self._now_s * 1000
         found = known.coverage(Asked(link, *times, self._proof, refusing), short)

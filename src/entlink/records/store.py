@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import Self
 
 from entlink.model.names import may_name_an_order, origin_of
-from entlink.records import sums, tables
+from entlink.records import sums, tables, wholeness
 from entlink.records.continuity import Continuity
 from entlink.records.coverage import RECALLED_MS, Known
 from entlink.records.database import Database, StoreError, Values, marks
@@ -67,6 +67,7 @@ class Store:
                 for index in tables.INDEXES:
                     db.create_index(*index)
                 db.put(tables.COUNTS, [("version", tables.VERSION), ("layout", db.layout(every))])
+            wholeness.check(db)
             counts = self.counts() if db.has(tables.COUNTS) else Counter()
             if counts["version"] > tables.VERSION:
                 known = f"this release knows only format {tables.VERSION}"
@@ -211,6 +212,7 @@ class Writer:
         days = sorted({hour // HOURS_A_DAY for hour, _ in self._stale})
         self.db.put(tables.DAYS, [(day, self._now_s) for day in days], replaces=False)
         self.db.put(tables.STALE, [(*each, 0) for each in sorted(self._stale)], replaces=False)
+        wholeness.note_filled(self.db, self.counts)
         if dict(self.counts) != dict(self._counts_before):
             self.db.put(tables.COUNTS, list(self.counts.items()))
 
