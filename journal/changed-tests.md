@@ -599,6 +599,7 @@ A reader who had written none of these changes planted faults for each.
 - `test_a_silent_link_is_unverified_unless_it_was_removed` expected 150 s of trust. It now expects `unverified` at once. The helper `Host.ask` lets each end's last span stand for an answer unless a test gives a proof.
 - `test_it_finds_a_span_that_covers_what_a_restored_store_can_no_longer_get` planted a spool that forgets what it has skipped. The counts now catch that, so it plants a store that ignores the counts.
 - `test_each_of_a_stream_of_questions_gets_its_proof` counted the proof's keys, which now include the ends. It demands the same three links.
+  It also runs on a slower disk, and demands each end's answer. There it fails if later hurries are dropped, or if an owed mark is never made.
 - The seed search lets a store that was struck, and has not heard from its twin, call the time before a link's first record `unverified`. After it has, the old demand holds.
 - The budgets rose by 200 bytecodes, for a measured 130. Three expected failures became tests.
 

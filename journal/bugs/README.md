@@ -593,6 +593,8 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 - [A database's password was written to network.json](password-shown-by-cutting-a-url.md)
 - [A recorder dropped TLS, or crashed, with an ordinary database](recorder-drops-tls-or-misreads-text.md)
 - [A store did not notice that it had gone back](store-goes-back-unnoticed.md)
+- [A bill was empty and `complete` during `pg_restore`](bill-is-empty-during-a-restore.md)
+- [A full store called the hour of a running order `incomplete`](pruned-hour-of-a-running-order.md)
 - [A feed stalled at a full disk, or undid an outcome](feed-stalls-or-undoes-a-row.md)
 
 ## Overload
