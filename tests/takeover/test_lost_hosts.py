@@ -353,3 +353,16 @@ def test_a_move_succeeds_if_etcd_takes_it_and_refuses_the_repeat(site, monkeypat
     monkeypatch.setattr(Board, "append", lambda *args, **how: append(*args, **how) and False)
     assert "b moves from" in site.said(capsys, "move", "b", "--force", "--now")
     assert site.latest.incarnation("b").number == 1
+
+
+@fails_if("is_restarted", "only a node's first process shows that its link has not served")
+def test_neighbours_return_to_their_disks_after_a_restart(make_site, is_restarted):
+    site = make_site(TRIANGLE)
+    finished_order(site, "a", "b")
+    site.lose(A, B)
+    await_link(site.first, "a", "c")
+    eventually(lambda: waits(site, "a"))
+    if is_restarted and command(site.layout(SPARE), "restart", "a"):
+        return  # A refusal would keep the way back too.
+    site.start(A, B)
+    eventually(lambda: [site.latest.nodes[node].host for node in "ab"] == [A, B])

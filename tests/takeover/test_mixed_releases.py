@@ -9,7 +9,7 @@ from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.hosts_keys import RetiredSeal, read_keys
 from entlink.runtime.config.keyring import load_keyring
-from entlink.runtime.config.network import Takeover
+from entlink.runtime.config.network import FormerDisk, Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.config.secret_marks import usable_keyring
@@ -18,8 +18,8 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
 from entlink.runtime.takeover import rules
 from entlink.wire import header
-from tests.support.cluster import CHAIN, PATIENCE_S
-from tests.support.commands import command
+from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
+from tests.support.commands import await_link, command
 from tests.support.sites import AN_HOUR, A, B, start_etcd
 
 
@@ -123,3 +123,17 @@ def test_a_host_that_was_left_out_gets_no_witness_for_a_take_over(first, left_ou
     whole = {"a": ["a:b"]}
     assert rules.testimony(network, notices, {A}, whole) == {"a": []}
     assert rules.testimony(network, notices, {B}, whole) == whole
+
+
+def test_the_wardens_drop_what_a_host_that_was_left_out_cannot_read(make_site):
+    site = make_site(CHAIN | {("a", "c"): FAST})
+    for node in "ab":
+        await_link(site.first, node, "c")
+    site.lose(A, B)
+    head = (taken := site.latest).revision
+    taken.revision = head.next()  # The hosts may have been taken over one after the other.
+    taken.arrivals["a"] = replace(taken.arrivals["a"], unserved={"a:b": FormerDisk(A, 0)})
+    assert site.board.append(Version.of(taken), head)
+    site.board.take_lease(A, HostReport(taken.revision, wire_version=header.VERSION - 1))
+    eventually(lambda: not any(at.unserved for at in site.latest.arrivals.values()))
+    assert site.latest.incarnations == taken.incarnations

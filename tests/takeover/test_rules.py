@@ -16,13 +16,20 @@ from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import node_config, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.memory import VersionMemory
-from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover, check_network
+from entlink.runtime.config.network import (
+    ApplicationEntry,
+    RecorderEntry,
+    Revision,
+    Takeover,
+    check_network,
+)
 from entlink.runtime.config.vault import issue_secrets
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, plan_network
 from entlink.runtime.supervision.news import News
 from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN, FAST
+from tests.support.open_bugs import fails_if
 
 HOSTS = [f"10.0.0.{number}" for number in range(1, 9)]
 LOST, SPARE = HOSTS[0], "10.0.0.9"
@@ -417,3 +424,43 @@ def test_the_memory_has_the_last_version_that_was_written():
     for data in (b"first and longest", b"second", b"third"):
         memory.write({"a": data[::-1], "": data})
         assert [memory.read(), memory.read("a"), memory.read("b")] == [data, data[::-1], None]
+
+
+@pytest.mark.parametrize("is_awake", [False, True])
+def test_a_host_that_an_upgrade_left_out_gets_a_version_that_it_can_read(is_awake):
+    network, lost = ring()
+    network.recorders["recorder.0"] = RecorderEntry(host=lost[0], port=1, standby=SPARE)
+    notices = notices_without(network, *lost)
+    for report in notices.reports.values():
+        report.wire_version = 7
+    notices.reports[left_out := network.nodes["d"].host].wire_version = 6
+    if not is_awake:
+        notices.leased.remove(left_out)
+    network = rules.after_take_over(network, notices, ["a", "b", "recorder.0"])
+    assert rules.for_hosts_left_behind(network, notices) is None
+    if not is_awake:
+        assert network.recorders["recorder.0"].stores_left_on and network.arrivals["a"].unserved
+        notices.leased.add(left_out)
+        before, network = network, rules.for_hosts_left_behind(network, notices)
+        assert network.revision.number == before.revision.number + 1
+        assert network.incarnations == before.incarnations and before.arrivals["a"].unserved
+    assert not network.recorders["recorder.0"].stores_left_on
+    assert not any(arrival.unserved for arrival in network.arrivals.values())
+    assert network.lost_hosts_of("a:b") == tuple(sorted(lost))
+
+
+@fails_if("is_at_its_peer", "a link whose ends are taken together counts as served on that host")
+def test_a_node_keeps_its_way_back_if_its_standby_is_lost_before_running_it(is_at_its_peer):
+    network, (home, peers) = ring()
+    standby = peers if is_at_its_peer else SPARE
+    network.nodes["a"].set_standbys([standby, HOSTS[3]])
+    notices = notices_without(network, home)
+    network = rules.after_take_over(network, notices, ["a"])
+    assert network.nodes["a"].host == standby
+    if not is_at_its_peer:  # The control's standby runs the node, and reports that the link waits.
+        notices.reports[standby].incarnations = {"a": 1}
+        notices.reports[standby].unserved = {"a": ["a:b"]}
+    notices.leased.difference_update({standby, peers})
+    network.nodes["b"].set_standbys([HOSTS[4]])
+    network = rules.after_take_over(network, notices, ["a", "b"])
+    assert home in network.lost_hosts_of("a:b")

@@ -8,6 +8,8 @@ import copy
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
+from msgspec.structs import replace
+
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.runtime import leaving
 from entlink.runtime.config.board import HostReport, Notices
@@ -191,9 +193,32 @@ def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Net
             unserved={link: disk for link, disk in disks.items() if disk.host != host},
         )
     for name in network.recorders.keys() & parts:
-        if not ((at := after.recorders[name]).database or notices.left_behind):
-            at.stores_left_on += (network.recorders[name].host,)  # 0.6.0 cannot read this.
+        if not (at := after.recorders[name]).database:
+            at.stores_left_on += (network.recorders[name].host,)
+    if notices.left_behind:
+        _drop_later_notes(after)
     return after
+
+
+def for_hosts_left_behind(network: Network, notices: Notices) -> Network | None:
+    """The next version, if a host that an upgrade left out has woken and cannot read this one.
+
+    Until it can, that host neither stops its replaced parts nor hears of the next upgrade.
+    """
+    if not notices.left_behind:
+        return None
+    after = _with_hosts_swapped(network, [])
+    return after if _drop_later_notes(after) else None
+
+
+def _drop_later_notes(network: Network) -> bool:
+    """Drop the ways back that 0.6.0 cannot read. Returns whether there were any."""
+    recorders = [at for at in network.recorders.values() if at.stores_left_on]
+    arrivals = {n: replace(at, unserved={}) for n, at in network.arrivals.items() if at.unserved}
+    for recorder in recorders:
+        recorder.stores_left_on = ()
+    network.arrivals |= arrivals
+    return bool(recorders or arrivals)
 
 
 def _unserved_after(

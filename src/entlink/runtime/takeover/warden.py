@@ -164,6 +164,8 @@ class Warden:
         elif notices.head == self._network.revision:
             self._take_over(notices)
         if notices.head == self._network.revision and not self._moves.is_writing:
+            self._help_hosts_left_behind(notices)
+        if notices.head == self._network.revision and not self._moves.is_writing:
             self._send_back(notices)
             self._stores.tend(self._network, notices)
         self._timers.end_overdue(self._board, notices.timers, time.monotonic())
@@ -319,6 +321,13 @@ class Warden:
         reports = rules.current_reports(self._network, notices).values()
         early = {at for at in lost if time.monotonic() < self._lapsed.get(at, 0) + GATHER_FOR_S}
         return not all(early <= {*report.missing} for report in reports)
+
+    def _help_hosts_left_behind(self, notices: Notices) -> None:
+        if readable := rules.for_hosts_left_behind(self._network, notices):
+            if self._board.append(version := Version.of(readable), notices.head):
+                self._adopt(version)
+                behind = ", ".join(sorted(notices.left_behind))
+                log.warning("drops the ways back that the release on %s cannot read", behind)
 
     def _send_back(self, notices: Notices) -> None:
         network = self._network
