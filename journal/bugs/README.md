@@ -793,6 +793,8 @@ Setting up, editing, reloading, draining and moving.
 - [A reload left a removal open at a stopped node](reload-skips-stopped-node-of-own-unit.md)
 - [A restart said that a node served while it was drained for a move](restart-says-moved-node-serves.md)
 - [A restored host starts past a take-over that only it knew of](restored-host-was-the-only-one-to-know.md)
+- [A host that an upgrade left out cannot read the version of a later take-over](left-out-host-cannot-read-a-take-over.md)
+- [A restart, or a standby's early loss, takes a waiting node's way back (open)](waiting-node-loses-its-way-back.md)
 - [A kept drain ends if the node's new host is lost before it reports](second-move-drops-a-kept-drain.md)
 - [An undo claimed to end the drain of a suspended command](suspended-command-keeps-node-drained.md)
 - [A take-over during a move left the successor drained](take-over-in-a-move-leaves-node-drained.md)
