@@ -323,11 +323,11 @@ class Warden:
         return not all(early <= {*report.missing} for report in reports)
 
     def _help_hosts_left_behind(self, notices: Notices) -> None:
-        if readable := rules.for_hosts_left_behind(self._network, notices):
-            if self._board.append(version := Version.of(readable), notices.head):
-                self._adopt(version)
-                behind = ", ".join(sorted(notices.left_behind))
-                log.warning("drops the ways back that the release on %s cannot read", behind)
+        readable = rules.for_hosts_left_behind(self._network, notices)
+        if readable and self._board.append(version := Version.of(readable), notices.head):
+            self._adopt(version)
+            behind = ", ".join(sorted(notices.left_behind))
+            log.warning("drops the ways back that the release on %s cannot read", behind)
 
     def _send_back(self, notices: Notices) -> None:
         network = self._network
