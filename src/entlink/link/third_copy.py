@@ -62,6 +62,8 @@ class ThirdCopy:
         """The `name_digest` of each order with an ID of its own that only the stores may have."""
         self.has_lost_orders = False
         """Whether a witness has shown that the disks lack admissions, however long ago."""
+        self.is_new_link = False
+        """Whether this node was running when the link was founded, so that no past can be lost."""
         self._replica, self._book = replica, replica.book
         self._milestones = milestones
         self._audience = audience
@@ -97,7 +99,8 @@ class ThirdCopy:
         if self._is_answered or self._heard_at >= cold_at or (since or NEVER) <= cold_at:
             return False
         has_past = any(lineage != self._book.lineage for _, lineage in self._book.reach)
-        return has_past or self._audience.is_present  # Two empty disks may be a new link's.
+        # Two empty disks may be a new link's.
+        return has_past or (self._audience.is_present and not self.is_new_link)
 
     def lost_admissions(self, now: int) -> Reach:
         """The milestones of those that the disks lack, for one retention time."""

@@ -60,10 +60,13 @@ def ask_stores(
         end.replica.lost_at > since
         or end.link in needs
         or (end.config.is_peer_gone and not end.book.epoch)
-        or end.tickets.doubt_of(name)  # Two old disks may lack one that is billed.
         or (end.replica.cold_at > since and end.third_copy.is_unwitnessed)
         for end in ends
     )
+    if not may_have_lost:
+        # Two old disks may lack a billed ticket. Any store will do, as a doubt denies nothing.
+        needs = {end.link: {} for end in ends if end.tickets.doubt_of(name)}
+        may_have_lost = bool(needs)
 
     def answered(found: Found, now: int) -> None:
         last = _last(clients, connection, peer, found.copies) if found.copies else None

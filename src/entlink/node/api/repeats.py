@@ -28,9 +28,10 @@ def answer_repeat(
 
     def stores_said(found: Recalled | None, is_unsure: bool, now: int) -> None:
         if found is None or found.state == "running":
-            if not (found or is_unsure):  # It has expired, so the next try is a new order.
+            may_exist = found is not None or is_unsure
+            if not may_exist:  # It has expired, so the next try is a new order.
                 link.end.third_copy.note_unused(name)
-            connection.send(Refused(name, refusal(Reason.CATCHING_UP)))
+            connection.send(Refused(name, refusal(Reason.CATCHING_UP), id_may_be_in_use=may_exist))
         elif not is_same_order(found.order.record.ticket, _as_stored(ticket, found)):
             connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
         else:

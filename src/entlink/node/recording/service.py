@@ -128,6 +128,7 @@ class Recording:
         for name, end in self._ends.items() if earlier is not None else ():
             if name not in (earlier or ()) and not (end.config.removals or end.config.is_removed):
                 end.coverage.note_founded()
+                end.third_copy.is_new_link = end.book.covered.began_ms == NEVER
 
     @property
     def _ends(self) -> dict[str, End]:

@@ -146,7 +146,7 @@ class Tally:
             answer.needs_verdict = is_given_up
         if MADE_UP not in ticket.name:
             is_cut_off = is_given_up or quote.reason in (Reason.LINK_DOWN, Reason.CATCHING_UP)
-            answer.id_may_be_in_use = self._may_lack(ticket.name, is_cut_off=is_cut_off)
+            answer.id_may_be_in_use = self._may_lack(ticket.name, now, is_cut_off=is_cut_off)
         connection.send(answer)
         self.answered(quote, now)
         if is_given_up:
@@ -170,13 +170,15 @@ class Tally:
             self._totals.refused(self._link, flow, ticket, quote, now)
             self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
 
-    def _may_lack(self, name: str, *, is_cut_off: bool) -> bool:
+    def _may_lack(self, name: str, now: int, *, is_cut_off: bool) -> bool:
         """Whether there may be an order of this name that this end cannot answer for."""
-        book = self._end.book
+        book, third_copy = self._end.book, self._end.third_copy
         if not self._end.replica.caught_up or book.may_lack(name):
             return True
-        may_be_lost = is_cut_off or book.has_gaps or self._end.third_copy.has_lost_orders
-        return may_be_lost and not book.has(name)
+        may_be_lost = third_copy.has_lost_orders and (
+            bool(third_copy.lost_admissions(now)) or third_copy.may_have_lost(name)
+        )
+        return (is_cut_off or book.has_gaps or may_be_lost) and not book.has(name)
 
     def count_withheld(self, app: str, orders: int) -> None:
         """The application's client has repeated a refusal for `cpu` to so many orders."""

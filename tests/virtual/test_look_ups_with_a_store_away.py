@@ -1,0 +1,108 @@
+"""What look-ups and refusals say about an ID while a record store is away, and long after."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.model.orders import Reason
+from tests.support.bills import recorded_cluster
+from tests.support.disks import restart
+from tests.support.tickets import crash, look_up
+from tests.support.virtual import key, link, run_to_end
+from tests.virtual.test_tickets_in_doubt import lose_the_holder, served_from_memory
+from tests.virtual.test_witnesses_of_old_disks import finished_after_a_copy
+
+
+def refusal_of(cluster, terms, id):
+    order = cluster.app("a").order("b", terms, id=id)
+    cluster.run(2)
+    return order
+
+
+def test_a_refused_repeat_of_a_lost_order_says_that_its_id_may_be_in_use():
+    cluster = recorded_cluster(seed=1)
+    _, disks = finished_after_a_copy(cluster, id="mine")
+    restart(cluster, disks)
+    cluster.run(3)
+    cluster.recorders[0].pause()
+    repeat = refusal_of(cluster, key(20), "mine")
+    assert repeat.declined.reason is Reason.CATCHING_UP and repeat.id_may_be_in_use
+
+
+def test_refusals_doubt_an_id_for_one_retention_time_after_a_loss():
+    cluster = recorded_cluster(seed=1, retention_s=30)
+    _, disks = finished_after_a_copy(cluster)
+    cluster.recorders[0].kill()
+    restart(cluster, disks)
+    cluster.run(3)
+    impossible = replace(key(20), min_fidelity=0.999)
+    assert refusal_of(cluster, impossible, "early").id_may_be_in_use
+    cluster.run(30)
+    late = refusal_of(cluster, impossible, "late")
+    assert late.declined and not late.id_may_be_in_use
+
+
+def test_one_store_of_two_settles_a_ticket_in_doubt():
+    cluster, order = served_from_memory("a", stores=2)
+    for recorder in cluster.recorders:
+        recorder.kill()
+    lose_the_holder(cluster, "a")
+    crash(cluster)
+    cluster.run(70)
+    assert look_up(cluster, "a", order.name) == "catching_up"
+    cluster.recorders[0].revive()
+    cluster.run(5)
+    assert look_up(cluster, "a", order.name) == "in_doubt"
+
+
+def test_an_emptied_store_whose_twin_is_away_denies_nothing_on_empty_disks():
+    cluster = recorded_cluster(stores=2, seed=1)
+    order, _ = finished_after_a_copy(cluster)
+    for recorder in cluster.recorders:
+        recorder.kill()
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.recorders[0].replace_store()
+    cluster.recorders[0].revive()
+    cluster.run(10)
+    assert look_up(cluster, "a", order.name) == "catching_up"
+
+
+class Growing(Cluster):
+    """Its nodes start without the link a:c, which `reload` then adds."""
+
+    def _start(self):
+        for name, node in self.nodes.items():
+            links = tuple(end for end in node.config.links if {name, end.peer} != {"a", "c"})
+            node.config = replace(node.config, links=links)
+        super()._start()
+
+
+def growing_with_a_store_away():
+    cluster = Growing([link(), link("b", "c"), link("a", "c")], seed=1, stores=2)
+    cluster.run(6)
+    cluster.recorders[1].kill()
+    return cluster
+
+
+def unused_id_at(cluster, node):
+    cluster.run(5)
+    assert run_to_end(cluster, cluster.app("a").order("c", key(20))) == ["fulfilled"]
+    cluster.run(5)
+    return look_up(cluster, node, f"{node}/app/never-used")
+
+
+@pytest.mark.parametrize("node", "ac")
+def test_a_link_that_running_nodes_add_needs_no_witness(node):
+    cluster = growing_with_a_store_away()
+    cluster.reload("a"), cluster.reload("c")
+    assert unused_id_at(cluster, node) == "unknown"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running node sees it founded")
+def test_a_node_that_starts_with_a_new_link_needs_no_witness():
+    cluster = growing_with_a_store_away()
+    cluster.inject("kill", "c", for_s=0.1)
+    cluster.nodes["c"].config = cluster._configs["c"]
+    cluster.reload("a")
+    assert unused_id_at(cluster, "c") == "unknown"
