@@ -158,6 +158,38 @@ def test_a_damaged_file_gives_way_only_to_a_twin_with_its_bills(billed, harm, is
     assert aside.exists() != is_twin_empty
 
 
+def test_nor_does_it_to_a_twin_that_has_yet_to_hear_of_any_link(billed):
+    layout, supervisor = billed.layout, billed.supervisor
+    for part in "a", "b", SECOND:
+        supervisor.kill(part)
+    damage(billed, FIRST)
+    shutil.rmtree(layout.store_file(SECOND).parent)
+    assert eventually(lambda: ask_only(layout, FIRST, CheckFile(), Health, fresh=False)).is_damaged
+    supervisor.start(SECOND)
+    eventually(lambda: ask_only(layout, SECOND, GetUsage(), UsageAnswer, fresh=False))
+    time.sleep(3)
+    assert not layout.store_file(FIRST).with_name("damaged.db").exists()
+
+
+def test_a_gap_that_the_link_itself_has_named_keeps_no_damaged_file_in_place(billed):
+    def has_gap(recorder):
+        answer = ask_only(layout, recorder, GetUsage(), UsageAnswer)
+        return answer and answer.links[0].gaps
+
+    layout, supervisor = billed.layout, billed.supervisor
+    for node in "ab":
+        supervisor.kill(node)
+    for node in "ab":
+        shutil.rmtree(layout.node_disk(node))
+        supervisor.start(node)
+    eventually(lambda: has_gap(FIRST) and has_gap(SECOND))
+    supervisor.kill(SECOND)
+    damage(billed, FIRST)
+    assert eventually(lambda: ask_only(layout, FIRST, CheckFile(), Health, fresh=False)).is_damaged
+    supervisor.start(SECOND)
+    assert_stored(layout, 1, states=("incomplete",))
+
+
 def test_a_recorder_that_has_never_heard_of_a_node_does_not_vouch_for_it(billed):
     changes.add_links(layout := billed.layout, {("c", "d"): FAST})
     network = load_network(layout)

@@ -157,6 +157,12 @@ class Known(Struct, array_like=True, tag=2):
         presumed = without(sound, without(sound, self.presumable))
         return without(holes, presumed), presumed
 
+    @property
+    def has_missed_spans(self) -> bool:
+        """Whether it has a hole that the link has not explained, and that no pruning has made."""
+        holes = within(self.holes()[0], self.dropped_ms, NEVER)
+        return any(not within(self.losses, *hole) for hole in holes)
+
     def coverage(self, asked: Asked, short_hours: Iterable[int]) -> Coverage:
         """The store lacks something of what the link has counted in the `short_hours`."""
         if not self.covered:

@@ -55,6 +55,9 @@ class Reading:
             if link != last_link or coverage.state != "complete":  # This may be another store.
                 coverage.misdated_days = self._misdated(coverage, days)
                 answer.links.append(coverage)
+                is_short = any(each.of_orders for each in self._short[link].values())
+                if is_short or (link in self._known and self._known[link].has_missed_spans):
+                    answer.lacking.append(link)
             since = max(of.since, resume) if link == last_link else of.since
             periods = self._periods(link, "usage", question.per, since) if question.has_rows else ()
             for (name, start, end), parts in periods:

@@ -119,6 +119,8 @@ class UsageAnswer(_Message):
     rows: list[UsageRow]
     """By link, period, requester and receiver."""
     next: str | None = None
+    lacking: list[str] = []
+    """The `links` with a gap that is this store's own, and that another may not have."""
 
 
 # Orders

@@ -1,6 +1,6 @@
 """What a store holds of each link, by which one store proves that it can stand in for another."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Self
 
@@ -13,23 +13,25 @@ from entlink.wire.queries import Coverage, GetUsage, UsageAnswer
 
 @dataclass
 class Holdings:
-    """Both are by link."""
+    """All are by link."""
 
     coverage: Mapping[str, Coverage]
     fulfilled: Mapping[str, int]
     """It tells two stores apart where both have a gap, or no marks."""
+    lacking: Collection[str] = ()
 
     @classmethod
     async def read(cls, ask: Callable[[GetUsage], Awaitable[UsageAnswer]]) -> Self:
         question = GetUsage(per="total", with_refusals=True)
-        coverage, fulfilled = dict[str, Coverage](), dict[str, int]()
+        coverage, fulfilled, lacking = dict[str, Coverage](), dict[str, int](), set[str]()
         while True:
             page = await ask(question)
             coverage |= {each.link: each for each in page.links}
+            lacking.update(page.lacking)
             for row in page.rows:
                 fulfilled[row.link] = fulfilled.get(row.link, 0) + row.fulfilled
             if not page.next:
-                return cls(coverage, fulfilled)
+                return cls(coverage, fulfilled, lacking)
             question = replace(question, after=page.next)
 
     @classmethod
@@ -44,13 +46,11 @@ class Holdings:
             for link, theirs in earlier.coverage.items()
         )
 
-    def are_whole(self, removed_links: Iterable[str]) -> bool:
+    def are_whole(self, links: Iterable[str]) -> bool:
         """Whether the links' own counts show that it lacks nothing since each began."""
-        return all(
-            at.since_s is not None
-            and not at.gaps
-            and all(start_s >= at.since_s for start_s, _ in at.unverified)
-            for at in map(self._of, {*self.coverage, *removed_links})
+        return not self.lacking and all(
+            at.since_s is not None and all(start_s >= at.since_s for start_s, _ in at.unverified)
+            for at in map(self._of, {*self.coverage, *links})
         )
 
     def _of(self, link: str) -> Coverage:

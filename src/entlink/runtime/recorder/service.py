@@ -147,7 +147,9 @@ class Service:
         try:
             return theirs.match(await Holdings.read(ask_own))
         except DecodeError:  # The answer is a `Failure`.
-            return not twin.health.is_filling or theirs.are_whole(self.settings.network.removals)
+            network = self.settings.network
+            links = *network.links, *network.removals
+            return not twin.health.is_filling or theirs.are_whole(links)
 
     async def check_file(self) -> None:
         """`health` then names any damage."""
