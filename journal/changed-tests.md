@@ -652,5 +652,10 @@ A reader who had not written a change read it, and for most planted the fault th
 | Revocations | They are as strict, and caught each planted fault. The test of the bound does not show that a running node prunes. |
 | The first three tests that depended on luck | They are as strict. No test now takes the branch of `default_links_per_station` for few CPUs. |
 | The audit's pooled chances | With every risk stated at a third, it failed a run of 43,416 orders that the former audit passed. It passed one of 14,350 orders with 2.2 times the stated failures, so a short run says little. The unchanged product passed both. |
-| A database's URL; counted marks; a mistyped application | They are about as strict. |
+| A database's URL; counted marks; a mistyped application | They are about as strict. One test of proofs missed two planted faults, and now catches both. |
+| The standby that is able | They are as strict, and caught all seven planted faults. |
+| Witnesses of old disks; requests that wait | They caught all twelve planted faults. The test of a look-up and its twin no longer demands a prompt answer. |
+| An order that reached its receiver counts as admitted | It was read and accepted, with no planted fault. |
+| The planner's work; the paused worker; two tests of a restored first folder | They have had no second reader. |
+
 - The audit of shares now counts an order as admitted if it reached its receiver and was not refused. That ends the false alarm of seed 97002111 (12 of 2,500 lives before, none after), so its expected failure in checks/open_bugs is gone. The test of 40 lives is unchanged, and a link that refuses a whole burst is still found.
