@@ -659,3 +659,7 @@ A reader who had not written a change read it, and for most planted the fault th
 | The planner's work; the paused worker; two tests of a restored first folder | They have had no second reader. |
 
 - The audit of shares now counts an order as admitted if it reached its receiver and was not refused. That ends the false alarm of seed 97002111 (12 of 2,500 lives before, none after), so its expected failure in checks/open_bugs is gone. The test of 40 lives is unchanged, and a link that refuses a whole burst is still found.
+
+## Look-ups on a new network
+
+A test of a look-up of an unused ID failed once in four runs of the suite, with `catching_up`. By our reading, only one of two recorders had reached its new node, which is a known issue with an expected failure of its own. Four such tests now first wait for both recorders, and demand the same answers. That has had no second reader.
