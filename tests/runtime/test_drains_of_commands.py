@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from entlink import Client
 from entlink.runtime.parts import locks
 from tests.runtime.test_draining import HELD, clients, read
-from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, await_link, client, make_hosts
+from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, client, make_hosts
 from tests.support.cluster import CHAIN, FAST, eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
 from tests.support.open_bugs import fails_if
 
 __all__ = ["make_hosts"]

@@ -9,9 +9,9 @@ import pytest
 
 from entlink.cli import main
 from entlink.runtime.config.network_file import load_network
-from tests.runtime.test_moves import OLD, OTHER, await_link, client, make_hosts
+from tests.runtime.test_moves import OLD, OTHER, client, make_hosts
 from tests.support.cluster import CHAIN, eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
 
 __all__ = ["make_hosts"]
 

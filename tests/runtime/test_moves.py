@@ -19,9 +19,9 @@ from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
 from tests.support.hosts import as_0_5_0_left_it, edit_hosts, leave_mark
-from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
+from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
 
 OLD, OTHER, NEW = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 TRIANGLE = CHAIN | {("a", "c"): FAST}
@@ -93,13 +93,6 @@ def fulfil(layout, node, peer, id):
 def state_of(layout, node, id):
     with client(layout, node, "alice") as alice:
         return alice.look_up(id).state
-
-
-def await_link(layout, node, peer):
-    """A link whose station or clock is new needs test pairs before it takes orders."""
-    for ends in ((node, peer), (peer, node)):
-        eventually(lambda ends=ends: link_state(layout, *ends) in ("idle", "busy"))
-    assert_serves(layout, node, peer)
 
 
 def is_stopped_for_good(layout, part):

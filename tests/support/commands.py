@@ -1,8 +1,9 @@
 """Running the operator's commands in the test's own process."""
 
+from entlink import Client
 from entlink.cli import main
 from entlink.runtime.config.network import UNREADY_STATES
-from tests.support.cluster import eventually
+from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.traffic import assert_serves, link_state
 
 
@@ -12,6 +13,15 @@ def command(layout, *words):
 
 def await_link(layout, node, peer):
     """Until it serves, as an order then shows."""
-    eventually(lambda: link_state(layout, node, peer) not in (None, *UNREADY_STATES))
-    eventually(lambda: link_state(layout, peer, node) not in (None, *UNREADY_STATES))
+    eventually(lambda: is_ready(layout, node, peer))
+    eventually(lambda: is_ready(layout, peer, node))
     assert_serves(layout, node, peer)
+
+
+def is_ready(layout, node, peer):
+    """A link whose station has moved is `noisy` until it has test pairs. Those must be sound."""
+    if (state := link_state(layout, node, peer)) == "noisy":
+        with Client(layout.credential(node, "operator"), timeout_s=PATIENCE_S) as client:
+            (found,) = (link.measured for link in client.inspect().links if link.peer == peer)
+        assert not (found and found.fidelity_loss and found.fidelity), found
+    return state not in (None, "noisy", *UNREADY_STATES)

@@ -19,7 +19,7 @@ from tests.support.commands import await_link, command
 from tests.support.hosts import as_0_5_0_left_it, leave_mark
 from tests.support.open_bugs import fails_if
 from tests.support.sites import AN_HOUR, SPARE, A, B, C
-from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
+from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
 
 TRIANGLE = CHAIN | {("a", "c"): FAST}
 
@@ -284,7 +284,6 @@ def test_neighbours_that_were_lost_together_return_to_their_disks(make_site, cap
     eventually(lambda: advice in site.layout(SPARE).log("a").read_text())
     site.start(A, B)
     eventually(lambda: [site.latest.nodes[node].host for node in "ab"] == [A, B])
-    eventually(lambda: link_state(site.first, "a", "b") == "idle")  # It first needs test pairs.
     await_link(site.first, "a", "b")
     await_link(site.first, "a", "c")
     assert state_of(site, "b", earlier) == "fulfilled"
