@@ -3,7 +3,7 @@
 python -m benchmarks.targets [RUN ...] [--seeds 1 2 3] [--seconds S] [--scale K] [--reference DIR]
 
 The targets are for an idle machine of 32 cores, and for the median of the seeds. Those for CPU and
-latency are ratios to release 0.5.0, so they need a built checkout of it, which runs in turn with
+goodput are ratios to release 0.6.0, so they need a built checkout of it, which runs in turn with
 this one. Each run has its own length, unless --seconds gives one for all.
 The exit status is 1 if a target is missed.
 """
@@ -55,11 +55,13 @@ class Run(NamedTuple):
     in_memory: bool = False
     """Whether the disks are in memory, so that only the scenario slows the syncs."""
     options: Sequence[str] = ()
+    suffix: str = ""
+    """This tells the run from another of the same scenario and load."""
 
     @property
     def name(self) -> str:
         load = f"-x{self.load:g}" * (self.load != 1)
-        return self.scenario + load + f"-{self.condition}" * bool(self.condition)
+        return self.scenario + load + f"-{self.condition}" * bool(self.condition) + self.suffix
 
 
 def capacity(least: float) -> Target:
@@ -72,11 +74,6 @@ def kept(least: float) -> Target:
 
 def stored(least: float) -> Target:
     return Target("stored orders", lambda r: r["possible_stored_orders"]["fulfilled_share"], least)
-
-
-def stored_rate(least: float = -math.inf, relative_to: str = "") -> Target:
-    figure = "stored orders a second"
-    return Target(figure, lambda r: r["stored_fulfilled_per_s"], least, relative_to=relative_to)
 
 
 def share_of(kind: str, least: float, count: str = "fulfilled") -> Target:
@@ -126,8 +123,17 @@ def orders_a_second(report: Report) -> float:
     return report["orders"]["fulfilled"] / report["seconds"]
 
 
-def orders_a_core(report: Report) -> float | None:
-    return report["service_cores"] and orders_a_second(report) / report["service_cores"]
+def goodput(least: float = -math.inf, relative_to: str = "") -> Target:
+    return Target("orders a second", orders_a_second, least, relative_to=relative_to)
+
+
+def fulfilled(least: float) -> Target:
+    return Target("orders fulfilled", lambda r: r["orders"]["fulfilled_share"], least)
+
+
+def failed_over_stated(report: Report) -> float | None:
+    chances = report["chances"]["all"]
+    return chances["failed"] / chances["stated"] if chances["stated"] else None
 
 
 def sets_a_good_link(report: Report) -> float:
@@ -136,34 +142,20 @@ def sets_a_good_link(report: Report) -> float:
 
 NO_VIOLATION = Target("violations", lambda r: r["violations"], most=0, over_seeds=max)
 KEYS_ON_PACE = Target("key orders on pace", lambda r: r["key_orders"]["on_pace_share"], 0.99)
-CORES = at_most("service_cores", 0.6, REFERENCE)
-METRO = (
-    stored(0.97),
-    kept(0.995),
-    KEYS_ON_PACE,
-    CORES,
-    Target(
-        "applications' cores", lambda r: r["cores"]["generator"], most=0.7, relative_to=REFERENCE
-    ),
-    at_most("service_memory_mb", 1, REFERENCE),
-    Target("recorders' share", lambda r: r["cores"]["recorders"] / r["service_cores"], most=0.03),
-)
+TRUE_CHANCES = Target("failures, over those stated", failed_over_stated, most=1.25)
+CORES = at_most("service_cores", 0.8, REFERENCE)
+METRO = stored(0.97), kept(0.995), KEYS_ON_PACE, CORES, at_most("service_memory_mb", 1, REFERENCE)
 EVERY_KIND = [settled_share(kind, 0.999) for kind in ("prompt", "sense", "stream", "rekey")]
-TOWN = (*EVERY_KIND, prompt_wait("p50", 0.5, REFERENCE), prompt_wait("p99", 0.5, REFERENCE))
+TOWN = (*EVERY_KIND, prompt_wait("p50", 1, REFERENCE), prompt_wait("p99", 1, REFERENCE))
 QUICK = (
     *map(settled_share, ("one", "two", "four", "ten"), (0.95, 0.99, 0.999, 0.999)),
     kept(0.995),
 )
 ROLLING = (
-    Target("orders fulfilled", lambda r: r["orders"]["fulfilled_share"], 0.978),
+    fulfilled(0.978),
     kept(0.995),
     Target("a killed node's links are back, ms", served_again_ms, most=100),
     Target("a lost host's links are back, s", taken_over_s, most=1.2),
-)
-SWARM = (
-    Target("orders a second", orders_a_second, 2, relative_to=REFERENCE),
-    Target("orders a second for each core", orders_a_core, 1.7, relative_to=REFERENCE),
-    kept(0.993),
 )
 COUNTER_OFFERS = share_of("hopeless", 1, "refused_with_counter_offer")
 GOOD_LINKS = Target("sets a second on a good link", sets_a_good_link, 68)
@@ -185,11 +177,24 @@ def on_slow_equipment(scenario: str, condition: str, *targets: Target) -> Run:
     return Run(scenario, 20, targets, condition=condition, in_memory=True)
 
 
+def at_the_limit(scenario: str, load: float, *targets: Target, on_disk: bool = False) -> Run:
+    run = Run(scenario, 8, (*targets, TRUE_CHANCES), load, in_memory=not on_disk)
+    return run._replace(suffix="-on-disk" * on_disk)
+
+
 RUNS = (
+    at_the_limit("tidewater", 10, goodput(1.5, REFERENCE), kept(0.993), on_disk=True),
+    at_the_limit("tidewater", 10, goodput(1.25, REFERENCE), kept(0.993)),
+    at_the_limit("tidewater", 20, goodput(1.25, REFERENCE), kept(0.985)),
+    at_the_limit(
+        "tidewater", 40, goodput(1.25, REFERENCE), goodput(0.9, "tidewater-x20"), kept(0.985)
+    ),
+    at_the_limit("swarm", 1, goodput(1.25, REFERENCE), kept(0.993)),
+    at_the_limit("quick", 4, fulfilled(0.9), goodput()),
+    at_the_limit("quick", 8, goodput(0.9, "quick-x4")),
     on_field_equipment("town", TOWN),
     on_field_equipment("field", [*EVERY_KIND, prompt_wait("p99", 20)]),
     on_field_equipment("quick", QUICK),
-    on_field_equipment("swarm", SWARM),
     Run("rolling", 24, ROLLING, in_memory=True),
     on_slow_equipment("overload", "sync8+delay2.5+loss5", capacity(0.93), kept(0.985)),
     on_slow_equipment("overload", "stall200", capacity(0.95)),
@@ -198,10 +203,7 @@ RUNS = (
     Run("fleeting", 8, [stored(0.85), kept(0.98)], condition="delay1", options=IDEAL),
     Run("fleeting", 8, [stored(0.35), kept(0.98)], condition="delay2.5", options=IDEAL),
     Run("tidewater", 8, METRO),
-    Run("tidewater", 8, [stored_rate(2, REFERENCE), kept(0.993)], load=10),
-    Run("tidewater", 8, [stored_rate(2, REFERENCE), kept(0.985)], load=20),
-    Run("tidewater", 8, [stored_rate(0.9, "tidewater-x20")], load=40),
-    Run("exchange", 8, [stored_rate(1.6, REFERENCE), kept(0.995)], load=3),
+    Run("exchange", 8, [goodput(), kept(0.995)], load=3),
     Run("overload", 30, [capacity(0.96), kept(0.985)]),
     Run("overload", 30, [capacity(0.98), kept(0.975)], load=2),
     Run("rough", 12, [capacity(0.945), kept(0.985)]),

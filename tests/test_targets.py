@@ -60,7 +60,7 @@ def test_a_figure_is_judged_by_its_median_and_violations_by_the_worst_run():
 def test_a_ratio_is_unknown_without_its_reference():
     assert judge(CORES, [{"service_cores": 0.1}], [])[0] == "unknown"
     assert judge(CORES, [{"service_cores": 2}], [{"service_cores": 5}])[0] == "met"
-    assert judge(CORES, [{"service_cores": 2}], [{"service_cores": 3}])[0] == "MISSED"
+    assert judge(CORES, [{"service_cores": 2.5}], [{"service_cores": 3}])[0] == "MISSED"
 
 
 def test_links_that_a_fault_names_are_left_out_of_the_untouched():
