@@ -662,4 +662,4 @@ A reader who had not written a change read it, and for most planted the fault th
 
 ## Look-ups on a new network
 
-A test of a look-up of an unused ID failed once in four runs of the suite, with `catching_up`. By our reading, only one of two recorders had reached its new node, which is a known issue with an expected failure of its own. Four such tests now first wait for both recorders, and demand the same answers. That has had no second reader.
+A test of a look-up of an unused ID failed once in four runs of the suite, with `catching_up`. By our reading, only one of two recorders had reached its new node, which is a known issue with an expected failure of its own. Four such tests then first waited for both recorders. The [bug is mended](bugs/new-network-doubts-unused-ids.md), and they are as they were before.

@@ -9,7 +9,7 @@ With one of two recorders down, look-ups stayed at `catching_up` for a ticket in
 
 **Fix.** That refusal has the flag unless the stores have ruled the order out. A loss sets it for one retention time. Any store's answer settles a ticket in doubt, as `unconfirmed` denies nothing. A link that a running node gets for the first time needs no witness.
 
-**Still open.** A node that starts with a new link cannot tell it from one whose disks were lost. The disks' own note of the founding would not do, as two old disks can have it too.
+**Left open then, and [mended later](new-network-doubts-unused-ids.md).** A node that starts with a new link cannot tell it from one whose disks were lost. The disks' own note of the founding would not do, as two old disks can have it too.
 
 **Cost.** None.
 

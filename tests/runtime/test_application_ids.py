@@ -220,7 +220,6 @@ def test_a_new_network_ignores_the_generations_of_a_former_one(layout):
 @pytest.mark.parametrize("edits", [["renew"], ["remove", "add"]], ids="-".join)
 @pytest.mark.parametrize("node", "ab")
 def test_only_a_renewed_application_finds_its_order_again(cluster, edits, node):
-    cluster.wait_for_recorders()
     layout, app = cluster.layout, {"a": "alice", "b": "bob"}[node]
     revoked = Credential.load(layout.credential(node, app))
     with (

@@ -4,11 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
+from entlink.wire import client_messages as wire
 from tests.support.bills import recorded_cluster
 from tests.support.disks import restart
 from tests.support.tickets import crash, look_up
 from tests.support.virtual import key, link, run_to_end
+from tests.virtual.test_third_copy import any_workers
 from tests.virtual.test_tickets_in_doubt import lose_the_holder, served_from_memory
 from tests.virtual.test_witnesses_of_old_disks import finished_after_a_copy
 
@@ -55,17 +58,67 @@ def test_one_store_of_two_settles_a_ticket_in_doubt():
     assert look_up(cluster, "a", order.name) == "in_doubt"
 
 
-def test_an_emptied_store_whose_twin_is_away_denies_nothing_on_empty_disks():
+@pytest.mark.parametrize("store", ["away", "emptied", "emptied, and asked again"])
+def test_a_store_whose_twin_is_away_denies_nothing_on_empty_disks(store):
     cluster = recorded_cluster(stores=2, seed=1)
     order, _ = finished_after_a_copy(cluster)
     for recorder in cluster.recorders:
         recorder.kill()
     cluster.inject("kill_station", "a:b", for_s=0.1)
     restart(cluster, dict.fromkeys("ab"))
-    cluster.recorders[0].replace_store()
-    cluster.recorders[0].revive()
+    if store != "away":
+        cluster.recorders[0].replace_store()
+        cluster.recorders[0].revive()
     cluster.run(10)
+    if store.endswith("again"):  # It has the milestones of the new history by now.
+        cluster.inject("kill", "a", for_s=0.1)
+        cluster.run(5)
     assert look_up(cluster, "a", order.name) == "catching_up"
+
+
+class Exported(Cluster):
+    """Its nodes cannot know that they start for the first time."""
+
+    def _start(self):
+        for node in self.nodes.values():
+            node.is_unstarted = False
+        super()._start()
+
+
+def new_network(kind, away, workers=1):
+    cluster = kind([link()], seed=1, stores=2, timing=Timing(workers=workers))
+    for recorder in cluster.recorders[:away]:
+        recorder.kill()
+    cluster.run(0.5)
+    return cluster
+
+
+def assert_plain_answers(cluster, node):
+    assert look_up(cluster, node, f"{node}/app/unused") == "unknown"
+    assert isinstance(cluster.app(node).ask(wire.Cancel, order=f"{node}/app/unused"), wire.Ok)
+
+
+@any_workers
+@pytest.mark.parametrize("away", [1, 2])
+@pytest.mark.parametrize("restarted", ["", "a", "b"])
+def test_a_new_network_needs_no_store_to_answer_at_once(away, restarted, workers):
+    cluster = new_network(Cluster, away, workers)
+    if restarted:
+        cluster.inject("wipe", restarted, for_s=0.1)
+        cluster.run(3)
+    asked_s = cluster.now_s
+    for node in "ab":
+        assert_plain_answers(cluster, node)
+    assert cluster.now_s < asked_s + 0.5
+
+
+@any_workers
+@pytest.mark.parametrize("away", [1, 2])
+def test_a_question_waits_for_the_stores_that_have_yet_to_come(away, workers):
+    cluster = new_network(Exported, away, workers)
+    for recorder in cluster.recorders[:away]:
+        cluster.at(cluster.now_s + 2, recorder.revive)
+    assert_plain_answers(cluster, "a")
 
 
 class Growing(Cluster):
@@ -99,10 +152,19 @@ def test_a_link_that_running_nodes_add_needs_no_witness(node):
     assert unused_id_at(cluster, node) == "unknown"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running node sees it founded")
 def test_a_node_that_starts_with_a_new_link_needs_no_witness():
     cluster = growing_with_a_store_away()
     cluster.inject("kill", "c", for_s=0.1)
     cluster.nodes["c"].config = cluster._configs["c"]
     cluster.reload("a")
     assert unused_id_at(cluster, "c") == "unknown"
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_restarted_end_learns_from_its_peer_that_no_store_knew_the_link(node):
+    cluster = new_network(Exported, away=0)
+    cluster.run(5)
+    cluster.recorders[0].kill()
+    cluster.inject("kill", node, for_s=0.1)
+    cluster.run(3)
+    assert_plain_answers(cluster, node)

@@ -32,6 +32,7 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
     if isinstance(message, Summary):
         replica.lent_through = merge.lent_through
         end.host.copying.note_loan(end.link, bool(merge.lent_through))
+        replica.saw_founding |= message.saw_founding
         if merge.has_lost_history:
             replica.lost_at = now
         if merge.cold or merge.has_lost_archive:

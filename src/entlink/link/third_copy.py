@@ -62,8 +62,6 @@ class ThirdCopy:
         """The `name_digest` of each order with an ID of its own that only the stores may have."""
         self.has_lost_orders = False
         """Whether a witness has shown that the disks lack admissions, however long ago."""
-        self.is_new_link = False
-        """Whether this node was running when the link was founded, so that no past can be lost."""
         self._replica, self._book = replica, replica.book
         self._milestones = milestones
         self._audience = audience
@@ -72,7 +70,9 @@ class ThirdCopy:
         self._catch_up = catch_up
         self._release = release
         self._recall = recall
-        self._answered_at = self._heard_at = -NEVER  # by every store, and by one with milestones
+        self._answered_at = (
+            self._heard_at
+        ) = -NEVER  # by every store, and by one that knows the past
         self._checked: Reach = {}  # A store that has these has no more news of what is open.
         self._revived: set[int] = set()  # The peer may show that one has expired.
         self._windows_due = NEVER  # when they end, as their news is lost
@@ -98,9 +98,11 @@ class ThirdCopy:
         cold_at, since = self._replica.cold_at, self._milestones.station_since
         if self._is_answered or self._heard_at >= cold_at or (since or NEVER) <= cold_at:
             return False
-        has_past = any(lineage != self._book.lineage for _, lineage in self._book.reach)
-        # Two empty disks may be a new link's.
-        return has_past or (self._audience.is_present and not self.is_new_link)
+        return self._has_past(self._book.reach) or not self._replica.saw_founding
+
+    def _has_past(self, reach: Reach) -> bool:
+        """Whether it has milestones from before both ends last restarted."""
+        return any(lineage != self._book.lineage for _, lineage in reach)
 
     def lost_admissions(self, now: int) -> Reach:
         """The milestones of those that the disks lack, for one retention time."""
@@ -183,8 +185,10 @@ class ThirdCopy:
         elif is_serving:
             self._milestones.store_says(copies.reach)
             self._checked = joined(self._checked, copies.reach)
-            self._heard_at = now if copies.reach else self._heard_at
-            self._answered_at = now if is_last else self._answered_at
+            self._heard_at = now if self._has_past(copies.reach) else self._heard_at
+            if is_last:
+                self._answered_at = now
+                self._replica.saw_founding |= not self._has_past(self._checked)
             self._decide(None, now)
 
     def _is_lost(self, record: Record) -> bool:

@@ -128,6 +128,8 @@ class Start(NamedTuple):
     follows_clean_stop: bool = False
     unplanned: int = 0
     """How many of the node's starts have followed no clean stop, with this one."""
+    is_first: bool = False
+    """The node has surely never run before, on any disk."""
 
 
 class NodeConfig(Struct, frozen=True):

@@ -167,6 +167,7 @@ def create_network(
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
         recorders.save_url(layout, records)
+        files.write_all(dict.fromkeys(map(layout.first_start, network.nodes), b""), files.PRIVATE)
         if takeover:
             takeover.write_files(layout)
         save_network(layout, network)

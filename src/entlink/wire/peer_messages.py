@@ -54,6 +54,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     counts: Counts = field(default_factory=Counts)
     owes_archive: bool = False
     """It may have orders of another history that the peer lacks, whatever its marks say."""
+    saw_founding: bool = False
+    """It knows that the link had no order before both ends last started together."""
 
 
 class Shelved(Struct, frozen=True, array_like=True, tag=63):

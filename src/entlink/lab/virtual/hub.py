@@ -91,8 +91,9 @@ class HubProcess(NodeProcess):
         self.pause()  # No worker takes a turn until all have started.
         for worker in self.workers:
             worker.is_restored |= self.is_restored
+            worker.is_unstarted = self.is_unstarted
             worker.start()
-        self.is_restored = False
+        self.is_restored = self.is_unstarted = False
         if all(worker.alive for worker in self.workers):
             for worker in self.workers:
                 worker.join()

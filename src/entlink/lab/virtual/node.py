@@ -58,6 +58,8 @@ class NodeProcess(Process):
         self.living_clients: set[str] = set()
         self.is_restored = False
         """The mark that `entlink restore` leaves for the next start."""
+        self.is_unstarted = True
+        """The note that `entlink init` leaves for the first start."""
         self.is_supervised = True
         """Whether a supervisor with take-over vouches for a clean stop, as well as the folder."""
         self.ticket_notes = TicketNotes([0] * _NOTE_WORDS)
@@ -200,6 +202,8 @@ class NodeProcess(Process):
 
     def _boot(self) -> None:
         config, mark, self._last_mark = self.placement.of_node(self.config), self._last_mark, ""
+        config = replace(config, start=config.start._replace(is_first=self.is_unstarted))
+        self.is_unstarted = False
         self._note_sharing(config.reserve)
         try:
             self.node = self._open_node(config)

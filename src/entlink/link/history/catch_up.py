@@ -65,6 +65,7 @@ class CatchUp:
         *,
         restarted: bool,
         since_cold_ns: int = NEVER,
+        saw_founding: bool = False,
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
         may_serve: bool = True,
         is_current: bool = False,
@@ -120,6 +121,7 @@ class CatchUp:
             covered=book.covered,
             counts=book.counting.with_open(()),
             owes_archive=book.owes_archive,
+            saw_founding=saw_founding,
         )
         channel.send(self._mine)
 

@@ -114,6 +114,8 @@ class Replica:
         """In this session, the peer serves without the archive up to this position."""
         self.cold_at = -NEVER
         """When both ends last restarted together. Earlier orders may have left no trace."""
+        self.saw_founding = False
+        """Whether the link had no order before then, as an end or all stores can tell."""
         self.lost_at = -NEVER
         """When this end last learnt that neither disk has some of the link's finished orders."""
         self.awaits_peer = False
@@ -215,6 +217,7 @@ class Replica:
                 self._merge,
                 restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
+                saw_founding=self.saw_founding,
                 paired=self._succession.paired,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
                 is_current=self.has_had_history,

@@ -46,6 +46,8 @@ RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
 _LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
+_ARRIVAL_NS = 3 * SECOND
+"""The same, if a store has yet to reach this process. A recorder dials at least every 2 s."""
 _TWIN_NS = 50 * MS
 """How much longer it waits after a store has found nothing, as that one may have been restored."""
 _ORDERS_A_QUESTION = 8
@@ -91,6 +93,7 @@ class Recording:
         self._links = links
         self._use = use
         self._callers: dict[int, _Caller] = {}
+        self._arrived: set[str] = set()  # the stores that have ever connected to this process
         self._backlogs = Backlogs(host.log.ledger)
         self._questions = Questions(self._tell)
         self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
@@ -101,7 +104,7 @@ class Recording:
     def configure(self, config: NodeConfig) -> None:
         stores = sorted({recorder.store for recorder in config.recorders.values()})
         self._backlogs.configure(stores)
-        self._note_new_links()
+        self._note_new_links(config.start.is_first and not config.incarnation)
         self._host.audience.is_expected = bool(stores)
         self._host.audience.retention_ms = round(config.retention_s * 1000)
         if stores and not self._is_named:
@@ -122,13 +125,14 @@ class Recording:
     def _stores(self) -> Set[str]:
         return self._backlogs.confirmed.keys()
 
-    def _note_new_links(self) -> None:
-        """A link that a running node gets for the first time cannot have had an order."""
+    def _note_new_links(self, is_first_start: bool) -> None:
+        """A link that a node gets while it runs, or at its first start, has had no order."""
         earlier, self._earlier_links = self._earlier_links, {*self._links}
-        for name, end in self._ends.items() if earlier is not None else ():
+        for name, end in self._ends.items() if earlier is not None or is_first_start else ():
             if name not in (earlier or ()) and not (end.config.removals or end.config.is_removed):
-                end.coverage.note_founded()
-                end.third_copy.is_new_link = end.book.covered.began_ms == NEVER
+                if earlier is not None:
+                    end.coverage.note_founded()
+                end.replica.saw_founding = end.book.covered.began_ms == NEVER
 
     @property
     def _ends(self) -> dict[str, End]:
@@ -212,6 +216,7 @@ class Recording:
         for name, end in self._ends.items():
             self._use(name)
             end.coverage.hurry(now)
+        self._arrived.add(store)
         self._questions.connected(store)
 
     def _store_of(self, recorder: str, digest: bytes) -> str:
@@ -263,7 +268,7 @@ class Recording:
         """As `ask`, but for the last orders of this name that the stores have.
 
         With `needs`, orders may be lost. Then only a store that has those milestones can rule one
-        out, or all stores together if there are none.
+        out, or all stores together if there are none. So it awaits any that have yet to come.
         """
         said: list[Copies] = []
 
@@ -280,16 +285,18 @@ class Recording:
             if is_last or (own and needs is None):
                 self._questions.withdraw(question.ref)
                 then(Found(own, is_whole), now)
-            elif answers and is_whole:
+            elif (answers and is_whole) or (own and len(said) >= len(present)):
                 self._questions.shorten(question.ref, now + _TWIN_NS)
                 self._host.audience.wake_at = now
 
         within_ms = self._host.audience.retention_ms
         question = AskName(self._host.new_run(), name, within_ms, app, needs or {})
-        stores = sorted({caller.store for caller in self._greeted()})
+        present = {caller.store for caller in self._greeted()}
+        coming = self._stores - self._arrived if needs is not None else set()
+        until = now + (_ARRIVAL_NS if coming else _LOOK_UP_NS)
         if not self._questions.has_room(app):
             then(Found([], False), now)
-        elif not self._ask(question, stores, answered, now + _LOOK_UP_NS):
+        elif not self._ask(question, sorted(present | coming), answered, until):
             then(Found([], needs is None), now)
 
     def _ask(

@@ -62,7 +62,9 @@ def _export(
         parts = {host: held.get(host, []) for host in directories}
         for host, directory in directories.items():
             _check_is_not_behind(layout, network, parts[host], Layout(directory))
-        incarnations.note_export(layout, network, [at for some in parts.values() for at in some])
+        exported = [part for some in parts.values() for part in some]
+        incarnations.note_export(layout, network, exported)
+        files.remove(map(layout.first_start, network.nodes.keys() & exported))
         first = None
         for host, directory in counted("Exporting to hosts", directories.items(), many=10):
             _export_secrets(layout, network, host, parts[host], target := Layout(directory))

@@ -209,6 +209,13 @@ class Layout:
         """It exists from a clean stop of the process with that ledger, until its next start."""
         return self.run / f"{node}.{ledger.name}.clean"
 
+    def first_start(self, node: str) -> Path:
+        """It exists from the network's creation until the node starts, or may start elsewhere.
+
+        No export has it, since an exported folder can also replace a lost host.
+        """
+        return self.run / f"{node}.unstarted"
+
     def unplanned_starts(self, node: str) -> Path:
         """It counts the node's starts that followed no clean stop."""
         return self.run / f"{node}.unplanned"

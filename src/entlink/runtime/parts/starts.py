@@ -1,4 +1,4 @@
-"""What the monitor needs to know of a node's starts, to tell faults from planned work."""
+"""What a node knows of its own starts: whether this is the first, and whether it was planned."""
 
 import os
 import socket
@@ -8,6 +8,7 @@ from pathlib import Path
 
 from entlink.model.config import Start
 from entlink.model.names import link_name
+from entlink.runtime.config import files
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
@@ -30,13 +31,23 @@ def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator
     is_clean = all(map(os.path.exists, marks))
     with suppress(OSError, ValueError):
         count = int(layout.unplanned_starts(node).read_text())
-    yield Start(is_clean, count + (not is_clean))
+    yield Start(is_clean, count + (not is_clean), _use_up(layout.first_start(node)))
     for mark in marks:
         with suppress(OSError):
             mark.unlink()
     if not is_clean:
         with suppress(OSError):
             layout.unplanned_starts(node).write_text(str(count + 1))
+
+
+def _use_up(note: Path) -> bool:
+    """Whether it was there. No later start finds it, even after a power cut."""
+    try:
+        note.unlink()
+        files.flush([note.parent])
+    except OSError:
+        return False
+    return True
 
 
 def name_of_stop(mark: Path) -> str:

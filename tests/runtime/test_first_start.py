@@ -1,0 +1,49 @@
+"""Questions about unused IDs at a network's first start, before its recorders have come."""
+
+import pytest
+
+from entlink import Client
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.support.cluster import APPS, CHAIN
+
+
+def new_layout(folder):
+    return create_network(folder, CHAIN, dict.fromkeys("abc", APPS))
+
+
+def kill_recorders(supervisor, count=2):
+    for name in sorted(load_network(supervisor.layout).recorders)[:count]:
+        supervisor.kill(name)
+
+
+@pytest.mark.parametrize("late", [1, 2])
+def test_a_new_network_answers_before_its_recorders_start(tmp_path, late):
+    with Supervisor(layout := new_layout(tmp_path)) as supervisor:
+        kill_recorders(supervisor, late)
+        supervisor.wait_ready()
+        for node in "abc":
+            with Client(layout.credential(node, "alice"), timeout_s=30) as alice:
+                assert alice.look_up("unused").state == "unknown"
+                assert alice.cancel("unused").asked
+
+
+def test_a_second_start_on_empty_disks_does_not_pass_for_the_first(tmp_path):
+    with Supervisor(layout := new_layout(tmp_path)) as supervisor:
+        kill_recorders(supervisor)
+        supervisor.wait_ready()
+        supervisor.wipe("a"), supervisor.wipe("b"), supervisor.kill("a:b")
+        for part in "a", "b", "a:b":
+            supervisor.start(part)
+        supervisor.wait_ready()
+        with Client(layout.credential("a", "alice"), timeout_s=30) as alice:
+            assert alice.look_up("unused").state == "catching_up"
+
+
+def test_no_folder_vouches_for_the_first_start_of_an_exported_node(tmp_path):
+    layout = new_layout(tmp_path / "first")
+    assert layout.first_start("a").exists()
+    exported = export_host(layout, load_network(layout).nodes["a"].host, tmp_path / "host")
+    assert not layout.first_start("a").exists() and not exported.first_start("a").exists()
