@@ -35,6 +35,56 @@ def test_a_cancel_ends_the_calls_that_wait_under_that_name(node, workers, who):
     assert finish(cluster, [app.wait(peer, TERMS, "first")]) == {"fulfilled": 1}
 
 
+def waiting_call(workers=1):
+    cluster = network(timing=Timing(workers=workers))
+    cluster.inject("dark", "a:b", for_s=8)
+    cluster.app("a").order("b", key(1, 1000))
+    cluster.run(3)
+    call = cluster.app("a").wait("b", key(20), "job")
+    cluster.run(0.02)
+    return cluster, call
+
+
+def cancel(cluster, id="job"):
+    cluster.operator("a").ask(wire.Cancel, order=f"a/app/{id}")
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize("fault", ["kill", "power_cut", "wipe"])
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_a_cancel_of_a_waiting_call_outlives_the_node(has_reconnected, fault, workers):
+    cluster, call = waiting_call(workers)
+    if has_reconnected:
+        cluster.inject("kill", "a", for_s=0.1)
+        cluster.run(1)
+    cancel(cluster)
+    cluster.inject(fault, "a", for_s=0.1)
+    assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}
+
+
+def test_later_cancels_leave_that_cancel_in_force():
+    cluster, call = waiting_call()
+    cluster.app("a").pause()
+    for id in "job", *range(1100):
+        cancel(cluster, id)
+    cluster.app("a").resume()
+    assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}
+
+
+def test_a_client_hears_of_the_cancels_that_came_while_it_was_away():
+    cluster, call = waiting_call()
+    behind = cluster.app("a").wait("b", key(20), "behind")
+    cluster.run(0.02)
+    cluster.app("a").pause()
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(1)
+    cancel(cluster, "behind")
+    cluster.app("a").resume()
+    cluster.run(1)
+    cluster.inject("kill", "a", for_s=0.1)
+    assert finish(cluster, [call, behind]) == {"fulfilled": 1, str(Reason.CANCELLED): 1}
+
+
 def test_another_application_cancels_no_call_that_waits():
     cluster = network()
     cluster.inject("cut", "a:b", for_s=6)

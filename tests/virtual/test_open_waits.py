@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Reason, Terms
-from entlink.wire import client_messages as wire
+from entlink.model.orders import Terms
 from tests.support.answers import started
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key
 from tests.support.windows import Desk
+from tests.virtual.test_cancels_on_the_way import cancel, waiting_call
 from tests.virtual.test_limits import limit
 from tests.virtual.test_waiting import finish
 
@@ -75,30 +75,15 @@ def test_waiting_orders_blame_their_absent_receiver(are_many):
     assert finish(cluster, calls) == {"not_accepting": len(calls)}
 
 
-def cancelled_while_waiting():
-    cluster = started()
-    cluster.inject("dark", "a:b", for_s=8)
-    cluster.app("a").order("b", key(1, 1000))
-    cluster.run(3)
-    call = cluster.app("a").wait("b", key(20), "job")
-    cluster.run(0.02)
-    cluster.operator("a").ask(wire.Cancel, order="a/app/job")
-    return cluster, call
-
-
-@fails_if("restarts", "the node keeps the cancel of a waiting call only in its memory")
-def test_a_cancel_ends_another_clients_waiting_call(restarts):
-    cluster, call = cancelled_while_waiting()
+@fails_if("restarts", "only the node's memory has the cancel until the client is back")
+def test_a_cancel_ends_the_call_of_a_client_that_is_away(restarts):
+    cluster, call = waiting_call()
+    cluster.app("a").pause()
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(1)
+    cancel(cluster)
     if restarts:
         cluster.inject("kill", "a", for_s=0.1)
-    assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}
-
-
-@fails_if("are_many", "the node remembers only 1,024 for each application")
-def test_later_cancels_leave_that_cancel_in_force(are_many):
-    cluster, call = cancelled_while_waiting()
-    cluster.app("a").pause()
-    for number in range(1100 if are_many else 100):
-        cluster.operator("a").ask(wire.Cancel, order=f"a/app/other{number}")
+        cluster.run(1)
     cluster.app("a").resume()
-    assert finish(cluster, [call]) == {str(Reason.CANCELLED): 1}
+    assert finish(cluster, [call]) == {"cancelled": 1}

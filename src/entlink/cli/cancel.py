@@ -1,6 +1,6 @@
 """Cancel any application's order, as the operator. Either of its nodes will do.
 
-An order that waits for room is stopped at its next try, which can take 5 s.
+An order that waits for room is stopped too, once its client has heard of the cancel.
 
 Exit status: 0 if the order can no longer be fulfilled; 1 if it has been or may be, or if
 nobody that answered knows it.
@@ -36,9 +36,7 @@ def run(args: argparse.Namespace) -> int:
     story = asyncio.run(_cancel(layout_of(args), args.order, args.timeout))
     print(tell(story))
     if _waits(story):
-        print(
-            "\nIts application may try it again. The node refuses that, unless it restarts first."
-        )
+        print("\nIts client has yet to hear of this, and will unless the node restarts first.")
         return 1
     if story.outcome not in _OPEN:
         return int(story.outcome not in ("failed", "refused"))

@@ -60,6 +60,10 @@ class Conversation:
         self.client_id = client_id
         self.rotated_token: Callable[[], str | None] = lambda: None
         """A host that can read the credential again gives its new token through this."""
+        self.waiting_since: Callable[[], dict[str, int]] = dict
+        """The peers for which calls with their own IDs wait, with when the first of all began."""
+        self.called_off: Callable[[str, int, int], None] = lambda *_: None
+        """It is given the name and time of another client's cancel, and the present time."""
         self.closed = False
         self.closed_at = NEVER
         """From then on, no order has an outcome to come."""
@@ -88,6 +92,7 @@ class Conversation:
         self._lifeline: Lifeline | None = None
         self._doubts = Recent[tuple[str, int], None](MAX_DOUBTS)
         self._disconnected_at = NEVER
+        self._watched: set[str] = set()  # the peers named in `watch_cancels` on this connection
 
     # The host's side
 
@@ -100,6 +105,9 @@ class Conversation:
         # A copy of a machine has the same name for its clock, but needs TLS to reach the original.
         habits = self._steady, False, "" if who.ca else self._clock
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, *habits, now=now))
+        self._watched.clear()
+        for peer, since in self.waiting_since().items():
+            self.watch_cancels(peer, since, now)
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
         self._reports.repeat(now)
@@ -110,6 +118,11 @@ class Conversation:
         out.unsent_releases.clear()
         self._questions.repeat_accept(now)
         self._reports.sync_if_due(now)
+
+    def watch_cancels(self, peer: str, since: int, now: int) -> None:
+        if self._out.online and peer not in self._watched:
+            self._out.send(wire.WatchCancels(peer, since, now=now))
+            self._watched.add(peer)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
@@ -222,6 +235,8 @@ class Conversation:
                     self._out.send(wire.ShowToken(token, now=now))
             case wire.Welcome():
                 self._receive_welcome(message, now)
+            case wire.CalledOff(name, at):
+                self.called_off(name, at, now)
             case wire.Doubt():
                 self._receive_doubt(message, now)
             case wire.Error(ref=None):

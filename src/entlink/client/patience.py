@@ -4,7 +4,7 @@ A try is an ordinary request for the time that is left. The next is made only on
 refused and can no longer become an order. Like orders stand in one line, and only its first tries.
 """
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -14,7 +14,7 @@ from entlink.client.errors import Refused, Unanswered
 from entlink.client.session import Session
 from entlink.model import refusals
 from entlink.model.orders import MIN_DEADLINE_MS, Cause, Quote, Reason, Terms, least_deadline_ms
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 
 T = TypeVar("T")
 Tries = Generator[tuple[object, int], None, T]
@@ -108,6 +108,8 @@ class Patience:
         retry_ms: float | None
         try:
             line.waiters[waiter] = None
+            if waiter.id is not None:
+                self._watch_cancels(session, waiter)
             while is_prompt or (yield from self._await_turn(session, line, waiter, name)):
                 terms, submitted = waiter.terms, waiter.called
                 if not is_prompt:
@@ -148,14 +150,33 @@ class Patience:
         finally:
             self.leave(waiter)
 
-    def cancel(self, session: Session, name: str) -> bool:
-        """End the calls that wait to place the order of this name. Returns whether any did."""
-        waiters = (waiter for line in self._lines.values() for waiter in line.waiters)
-        found = [each for each in waiters if each.id and session.name_of(each.id) == name]
+    def cancel(self, session: Session, name: str, at: int = NEVER) -> bool:
+        """End the calls that wait under this name, and began by then. Returns whether any did."""
+        named = (each for each in self._waiters() if each.id and session.name_of(each.id) == name)
+        found = [each for each in named if each.called <= at]
         for waiter in found:
             waiter.is_cancelled = True
             self._wake(waiter)
         return bool(found)
+
+    def _waiters(self) -> Iterator[Waiter]:
+        return (waiter for line in self._lines.values() for waiter in line.waiters)
+
+    def _watch_cancels(self, session: Session, waiter: Waiter) -> None:
+        """Another client's cancel ends a call as this one's does, with any try under way."""
+
+        def called_off(name: str, at: int, now: int) -> None:
+            if self.cancel(session, name, at) and (tried := session.open_order(name)):
+                session.cancel(tried, now)
+
+        def waiting_since() -> dict[str, int]:
+            named = [each for each in self._waiters() if each.id]
+            since = min((each.called for each in named), default=0)
+            return {peer: since for each in named for peer, _ in each.receivers}
+
+        session.called_off, session.waiting_since = called_off, waiting_since
+        for peer, _ in waiter.receivers:
+            session.watch_cancels(peer, waiter.called, self._clock())
 
     def leave(self, waiter: Waiter) -> None:
         """This can follow itself, also if an interrupt has broken it off."""

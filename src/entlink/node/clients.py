@@ -238,6 +238,9 @@ class Clients(metaclass=Slotted):
     def find(self, app: str, client: str) -> ClientConnection | None:
         return self._by_app.get(app, {}).get(client)
 
+    def of(self, app: str) -> Iterable[ClientConnection]:
+        return self._by_app.get(app, {}).values()
+
     def count(self, app: str) -> int:
         return len(self._by_app.get(app, ()))
 

@@ -72,6 +72,7 @@ class ClientConnection(metaclass=Slotted):
         """The peers that the client has named, and to which this node knows of no link."""
         self.retiring: list[Retire] = []
         """Its requests to retire lanes to such peers."""
+        self.watches_cancels = False
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""

@@ -37,7 +37,7 @@ class NodeLinks(metaclass=Slotted):
         self.budget = host.load.budget
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
-        self.waiting = WaitingCalls()
+        self.waiting = WaitingCalls(clients)
         self.copying = host.copying.links
         self.unverified: dict[str, None] = {}
         """Among these are all links whose disks the peers have yet to check."""

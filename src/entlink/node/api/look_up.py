@@ -3,7 +3,7 @@
 from entlink.link import knowledge, stages
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
-from entlink.model.orders import Quote
+from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
 from entlink.node.api.recorded import Recalled, ask_stores, has_unasked_terms, status_of
@@ -107,6 +107,8 @@ def look_up(
             is_visible = refused and (operator or (app and app.owns(refused.app_id)))
             if refused and is_visible and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
+                if links.waiting.was_called_off(name, refused.submitted):
+                    quote = refusal(Reason.CANCELLED)
                 found = Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
                 found.waits = links.waiting.may_try_again(name, quote, now)
                 return found

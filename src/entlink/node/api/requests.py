@@ -63,6 +63,7 @@ class Requests:
             client.Noted: self._noted,
             client.Retire: links.retire,
             client.Cancel: partial(cancels.handle, links, clients),
+            client.WatchCancels: links.waiting.watch,
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,

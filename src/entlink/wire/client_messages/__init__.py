@@ -14,4 +14,5 @@ Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
     | Links | Report | Period | ProgramResults | Receiver | PastOrders | OwnUsage | Doubt | Windows
+    | CalledOff
 )  # fmt: skip

@@ -35,6 +35,14 @@ class Ping(BaseEvent):
     """Orders for this peer need be held back no longer, whatever `stands_ms` has said."""
 
 
+class CalledOff(BaseEvent):
+    """Somebody has cancelled this name, so end the calls that wait to place an order with it."""
+
+    order: str
+    at: int
+    """When that was, on the client's clock. A call that began later goes on."""
+
+
 class Ok(BaseEvent):
     ref: int
     behind: tuple[str, ...] = ()

@@ -135,6 +135,14 @@ class Order(_Request, omit_defaults=True):
     """
 
 
+class WatchCancels(_Request):
+    """Calls with their own IDs wait to order from `peer`, so send `called_off` from now on."""
+
+    peer: Name
+    since: Count
+    """When the first of them began. The node also repeats the cancels since then."""
+
+
 class GetQuote(_Question, omit_defaults=True):
     peer: Name
     terms: Terms
@@ -434,5 +442,5 @@ Request = (
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
     | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage | Retire | Noted
-    | Reserve | GetWindows | CancelWindow
+    | Reserve | GetWindows | CancelWindow | WatchCancels
 )  # fmt: skip
