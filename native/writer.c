@@ -12,6 +12,8 @@
 
 /* The write has succeeded, but the path did not show the file as it was. Errors are positive. */
 #define SEEMS_MOVED (-1)
+/* By this the supervisor finds the thread, to choose its CPUs. */
+#define THREAD_NAME "log writer"
 
 typedef struct {
     char *data;
@@ -78,7 +80,10 @@ static bool get_thread(Writer *self) {
     sigset_t all, before;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, &before);
-    if ((self->has_thread = !pthread_create(&thread, NULL, work, self))) Py_INCREF((PyObject *)self);
+    if ((self->has_thread = !pthread_create(&thread, NULL, work, self))) {
+        Py_INCREF((PyObject *)self);
+        pthread_setname_np(thread, THREAD_NAME);
+    }
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     return self->has_thread;
 }

@@ -24,13 +24,14 @@ class Machine:
     def __init__(self, wait_ns=100_000, cpus=CPUS, more_parts=()):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.interrupts = Counter()
+        self.interrupts, self.writers = Counter(), {}
         self.affinity = CpuAffinity(
             cpus,
             self.idle_ns.copy,
             self.waits,
             self.confined.__setitem__,
             self.interrupts.copy,
+            self.writers.__setitem__,
         )
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
@@ -96,20 +97,38 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     assert machine.affinity.cpus_beside_nodes == usable
     assert machine.confined.get(1, usable) == usable
     used = {cpu for pid in (99, *range(101, 160)) for cpu in machine.confined.get(pid, ())}
-    assert used == {*usable[cpus // 8 :] * is_left}
+    assert used == {*usable * is_left}
     machine.run(0.25, busy=[0.1] * cpus)
     assert list(machine.confined.values()) == [list(range(cpus))] * 64 * is_left
     assert machine.affinity.expects_busy_disk == (cpus >= 16)
 
 
-def test_each_node_keeps_to_a_few_cpus_beside_a_busy_disk():
-    machine = large_machine(200, 32)
-    machine.interrupts[0] += 3000
-    machine.run(0.25, busy=[0.7] * 32)
-    sets = [{*machine.confined[pid]} for pid in range(100, 300)]
-    users = Counter(cpu for cpus in sets for cpu in cpus)
-    assert {*map(len, sets)} == {4} and sorted(users) == list(range(5, 32))
-    assert max(users.values()) <= 1.1 * min(users.values())
+@pytest.mark.parametrize(
+    ("cpus", "disks_cpu", "writers_cpus"),
+    [(16, 3, {3}), (32, 0, {0, 1}), (32, 31, {30, 31}), (48, 9, {8, 9, 10})],
+)
+def test_the_writers_run_beside_a_busy_disk_and_the_nodes_elsewhere(cpus, disks_cpu, writers_cpus):
+    machine, every_cpu = large_machine(200, cpus), {*range(cpus)}
+    machine.interrupts[disks_cpu] += 3000
+    machine.run(0.25, busy=[0.7] * cpus)
+    for pid in range(100, 300):
+        assert {*machine.writers[pid]} == writers_cpus
+        assert {*machine.confined[pid]} == every_cpu - writers_cpus
+    machine.run(0.25, busy=[0.1] * cpus)
+    for pid in range(100, 300):
+        assert {*machine.writers[pid]} == {*machine.confined[pid]} == every_cpu
+
+
+def test_a_writer_that_starts_later_joins_the_others():
+    machine = large_machine(60, 16)
+    machine.interrupts[5] += 3000
+    machine.run(1, busy=[0.7] * 16)
+    machine.affinity.forget("n0")
+    machine.affinity.assign("n0", 99)
+    machine.affinity.forget("n1")
+    machine.writers.clear()
+    machine.run(4, busy=[0.7] * 16)
+    assert [machine.writers.get(pid) for pid in range(99, 160)] == [[5], None, None, *[[5]] * 58]
 
 
 @pytest.mark.parametrize(("nodes", "cpus"), [(12, 12), (40, 12), (200, 32)])
@@ -233,6 +252,31 @@ def test_what_a_part_starts_while_it_is_pinned_is_unpinned_with_it():
         assert list(map(os.sched_getaffinity, tasks)) == [{min(cpus)}] * 3
         run(1, busy=1)
         assert list(map(os.sched_getaffinity, tasks)) == [cpus] * 3
+
+
+SYNCS_ONCE = """
+import pathlib, sys
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.syncer import Syncer
+from entlink.storage.directory import Directory
+from entlink.storage.disk import Put
+disk, syncer = Directory(pathlib.Path(sys.argv[1])), Syncer(Loop(), print, print)
+syncer.start(Put(disk, disk.open("log"), 0, b"x"))
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
+def test_only_the_writer_of_a_real_process_moves(tmp_path):
+    cpus, pipe = os.sched_getaffinity(0), subprocess.PIPE
+    command = [sys.executable, "-c", SYNCS_ONCE, tmp_path]
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe) as node:
+        node.stdout.readline()
+        linux.set_writers_affinity(node.pid, [min(cpus)])
+        threads = {*map(int, os.listdir(f"/proc/{node.pid}/task"))} - {node.pid}
+        assert list(map(os.sched_getaffinity, threads)) == [{min(cpus)}]
+        assert os.sched_getaffinity(node.pid) == cpus
 
 
 def test_the_kernel_counts_idle_time_for_every_cpu():

@@ -26,6 +26,7 @@ CAPABILITY_VERSION_3 = 0x20080522
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
 MFD_CLOEXEC = 1
+_WRITERS_NAME = b"log writer\n"
 
 
 def pidfd_open(pid: int) -> int:
@@ -132,13 +133,21 @@ def cpu_waits(pid: int) -> tuple[int, int]:
 
 
 def set_affinity(pid: int, cpus: Iterable[int]) -> None:
-    """Threads that had the old CPUs follow, unless to a single one. Workers follow only to more."""
+    """Threads that had the old CPUs follow, unless to a single one. So do those of workers."""
     old, new = os.sched_getaffinity(pid), set(cpus)
     os.sched_setaffinity(pid, new)
-    for thread in _threads_under(pid, old < new) if len(new) > 1 and old != new else ():
+    for thread in _threads_under(pid) if len(new) > 1 and old != new else ():
         with suppress(OSError):  # It has just ended.
             if os.sched_getaffinity(thread) == old:
                 os.sched_setaffinity(thread, new)
+
+
+def set_writers_affinity(pid: int, cpus: Iterable[int]) -> None:
+    """Of the threads that sync the logs of a node and its workers."""
+    for thread in _threads_under(pid):
+        if _read_proc(thread, "comm") == _WRITERS_NAME:
+            with suppress(OSError):  # It has just ended.
+                os.sched_setaffinity(thread, cpus)
 
 
 def close_files_except(*kept: int) -> None:
@@ -218,11 +227,11 @@ def family_of(pid: int) -> list[int]:
     return [pid, *(each for child in children(pid) for each in family_of(child))]
 
 
-def _threads_under(pid: int, with_descendants: bool = True) -> Iterator[int]:
+def _threads_under(pid: int) -> Iterator[int]:
     with suppress(OSError):
         for task in Path(f"/proc/{pid}/task").iterdir():
             yield int(task.name)
-            for child in _read_proc(pid, f"task/{task.name}/children").split() * with_descendants:
+            for child in _read_proc(pid, f"task/{task.name}/children").split():
                 yield from _threads_under(int(child))
 
 

@@ -4,9 +4,10 @@ Some kernels pack light processes onto a few CPUs, though others are idle. Each 
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves, unless each process can have a CPU that no other has.
 
-A busy machine's processes may use every CPU, unless the disk keeps interrupting one. All then keep
-off that, and many nodes leave a few more, without which more hand-overs come too late.
-journal/cpu-affinity.md has the measurements.
+A busy machine's processes may use every CPU, unless the disk keeps interrupting one. The kernel
+draws a thread towards the CPU that wakes it, if it may run there. So that CPU would draw the nodes'
+writers, they their nodes, and those the applications. The writers then get CPUs there, which the
+nodes keep off. journal/cpu-affinity.md and journal/writers-apart.md have the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -33,7 +34,8 @@ _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 _LEAST_ROOMY_CPUS = 8
 _MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
-_CPUS_PER_NODE, _CPUS_PER_FREE_ONE = 4, 8
+_CPUS_PER_WRITERS_CPU = 16
+_WRITERS_A_REVIEW = 8
 
 
 class Crowding:
@@ -73,6 +75,7 @@ class CpuAffinity:
         waits: Callable[[int], tuple[int, int]],
         set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
         disk_interrupts: Callable[[], Mapping[int, int]] = dict,
+        set_writers_affinity: Callable[[int, Iterable[int]], None] = linux.set_writers_affinity,
     ) -> None:
         self.review_at = 0
         self.expects_busy_disk = False
@@ -80,7 +83,8 @@ class CpuAffinity:
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
-        self._set_affinity = set_affinity
+        self._set_affinity, self._set_writers_affinity = set_affinity, set_writers_affinity
+        self._writers_to_revisit: list[str] = []
         self._numbers: dict[str, int] = {}  # in the order in which the parts first started
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
@@ -99,6 +103,14 @@ class CpuAffinity:
     @property
     def _usable(self) -> list[int]:
         return [cpu for cpu in self._cpus if cpu != self._disks_cpu]
+
+    @property
+    def _writers_cpus(self) -> list[int]:
+        """The disk's CPU, and those next to it. It is empty unless the disk is busy."""
+        if (disks_cpu := self._disks_cpu) is None:
+            return []
+        nearest = sorted(self._cpus, key=lambda cpu: abs(cpu - disks_cpu))
+        return nearest[: round(len(nearest) / _CPUS_PER_WRITERS_CPU)]
 
     @property
     def _is_roomy(self) -> bool:
@@ -125,9 +137,9 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
-        if (disks_cpu := self._find_disks_cpu(machine, now - then)) != self._disks_cpu:
-            self._disks_cpu = disks_cpu
-            self._apply(self._pids, set(self._cpus))
+        disks_cpu = self._find_disks_cpu(machine, now - then)
+        if disks_cpu is None:
+            self._follow_disk(None)  # Only a part that is not pinned takes its threads along.
         is_unknown = machine <= _FULL_MACHINE and len(self._cpus) >= _LEAST_CPUS_TO_SPARE_ONE
         self.expects_busy_disk = is_unknown or disks_cpu is not None
         if not self._crowding.found:
@@ -145,6 +157,22 @@ class CpuAffinity:
                 self._pinned.add(cpu)
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
+        self._follow_disk(disks_cpu)
+
+    def _follow_disk(self, disks_cpu: int | None) -> None:
+        if disks_cpu != self._disks_cpu:
+            self._disks_cpu = disks_cpu
+            self._apply(self._pids, set(self._cpus))
+            self._place_writers(self._pids)
+        elif disks_cpu is not None:  # A writer that starts later has its node's CPUs.
+            parts = self._writers_to_revisit or list(self._pids)
+            self._place_writers(parts[-_WRITERS_A_REVIEW:])
+            self._writers_to_revisit = parts[:-_WRITERS_A_REVIEW]
+
+    def _place_writers(self, parts: Iterable[str]) -> None:
+        cpus = self._writers_cpus or self._cpus
+        for part in self._pids.keys() & parts:
+            self._set_writers_affinity(self._pids[part], cpus)
 
     def _find_disks_cpu(self, machine: float, span_ns: int) -> int | None:
         """The kernel wakes every process that has synced on the CPU that the disk interrupts."""
@@ -155,18 +183,12 @@ class CpuAffinity:
         is_swamped = count * SECOND > _MANY_INTERRUPTS_PER_S * span_ns
         return cpu if is_swamped and machine > _FULL_MACHINE else self._disks_cpu
 
-    def _cpus_of(self, part: str) -> list[int]:
-        """The nodes' CPUs overlap, so that the kernel can still even out the load."""
-        count = len(self._cpus)
-        if self._disks_cpu is None or is_hardware(part) or len(self._pids) < 3 * count:
-            return self._usable
-        cpus = sorted(self._usable[count // _CPUS_PER_FREE_ONE :])
-        first = int(self._numbers[part] * (1 + 5**0.5) / 2 % 1 * len(cpus))  # spreads them evenly
-        return (2 * cpus)[first : first + _CPUS_PER_NODE]
-
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
+        usable, writers = self._usable, self._writers_cpus
+        for_nodes = [cpu for cpu in usable if cpu not in writers]
         for part in parts:
             if (cpu := self._cpus[self._numbers[part] % len(self._cpus)]) in cpus:
-                allowed = [cpu] if cpu in self._pinned else self._cpus_of(part)
+                shared = usable if is_hardware(part) else for_nodes
+                allowed = [cpu] if cpu in self._pinned else shared
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
