@@ -663,3 +663,10 @@ A reader who had not written a change read it, and for most planted the fault th
 ## Look-ups on a new network
 
 A test of a look-up of an unused ID failed once in four runs of the suite, with `catching_up`. By our reading, only one of two recorders had reached its new node, which is a known issue with an expected failure of its own. Four such tests then first waited for both recorders. The [bug is mended](bugs/new-network-doubts-unused-ids.md), and they are as they were before.
+
+## Own IDs after two lost disks
+
+A link that knows of lost orders now refuses applications' own IDs until a store has answered. These changes have had no second reader.
+
+- `test_the_orders_that_two_disks_took_with_them_are_named` and `test_a_bill_shows_that_both_disks_were_lost` give their revived recorder 0.5 s to dial before they order again. They demand the same bills.
+- `test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders` demanded that another own ID be admitted while the store was away, which was the bug. It now demands both of its answers with an emptied store, and a new test covers the absent one.

@@ -30,7 +30,7 @@ The disks and each witness keep the last milestone of each topic and lineage, me
 
 **A repeated ID while no store answers.** Both disks are emptied, and the recorders are down. In run A the ID `x` was fulfilled before, and in run B the ID `y` was. The station knows that orders are lost, but has no names, and a station that restarts has nothing. An order for `x` now comes, and the nodes cannot tell A from B. No order may wait for a store, so B's must be admitted, and so is A's.
 Each of the two orders has its own pairs and one row, and is billed once. Billing only one would give away pairs that were delivered, and would bill a different amount for A and B, although both made two orders.
-What can be done is done. Once a store has answered, the ID finds its order. Until then a link that knows of the loss lists its peer in `unchecked`, and refuses an order with `unique_id`.
+That proof was [too wide](bugs/repeated-id-is-billed-twice-while-no-store-answers.md): a link that knows of the loss can refuse both orders, and now does. It holds only if the station has restarted too.
 
 ## Cost
 

@@ -1210,6 +1210,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Look-ups denied orders and voids that only a store had](look-ups-deny-lost-orders.md)
 - [Doubts about an ID were too narrow, or too wide](doubts-about-ids-were-too-narrow-or-too-wide.md)
 - [A restart, or many cancels, undid the cancel of a waiting call](cancel-of-waiting-call-is-forgotten.md)
+- [A repeated ID was billed twice while no store answered](repeated-id-is-billed-twice-while-no-store-answers.md)
 - [A new network doubted IDs that were never used](new-network-doubts-unused-ids.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)

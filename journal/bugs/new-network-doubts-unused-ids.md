@@ -10,7 +10,7 @@
 
 - Creating a network leaves a note for each node, which its first start removes before it serves. An export removes it too and does not copy it, as the same exported folder may later replace a lost host.
 - An end that knows the link to be new tells its peer in every catch-up, so the knowledge outlives the restart of one end. It is on no disk, since an old disk would have it too.
-- Without that proof, a question waits up to 3 s for the stores that have yet to reach the process. Once all have said that they know no earlier history, the link is new.
+- Without that proof, a question waits up to 3 s for the stores that have yet to reach the process, in its first 30 s. Once all have said that they know no earlier history, the link is new.
 - Only milestones of an earlier history make a store a witness.
 
 **Trial.** On real processes, one or both recorders were started 2 s late, or were frozen for 2 s, twice each. All 16 questions in the first folder had plain answers within 0.06 s. Without the notes, as on exported hosts, all 16 had plain answers within 2.3 s.

@@ -76,21 +76,18 @@ def test_a_store_whose_twin_is_away_denies_nothing_on_empty_disks(store):
     assert look_up(cluster, "a", order.name) == "catching_up"
 
 
-class Exported(Cluster):
-    """Its nodes cannot know that they start for the first time."""
+def new_network(away, workers=1, *, is_exported=False):
+    """So many recorders have yet to start. An exported node cannot know that it is new."""
 
-    def _start(self):
-        for node in self.nodes.values():
-            node.is_unstarted = False
-        super()._start()
+    class New(Cluster):
+        def _start(self):
+            for node in self.nodes.values():
+                node.is_unstarted = not is_exported
+            everyone, self.recorders = self.recorders, self.recorders[away:]
+            super()._start()
+            self.recorders = everyone
 
-
-def new_network(kind, away, workers=1):
-    cluster = kind([link()], seed=1, stores=2, timing=Timing(workers=workers))
-    for recorder in cluster.recorders[:away]:
-        recorder.kill()
-    cluster.run(0.5)
-    return cluster
+    return New([link()], seed=1, stores=2, timing=Timing(workers=workers))
 
 
 def assert_plain_answers(cluster, node):
@@ -102,7 +99,7 @@ def assert_plain_answers(cluster, node):
 @pytest.mark.parametrize("away", [1, 2])
 @pytest.mark.parametrize("restarted", ["", "a", "b"])
 def test_a_new_network_needs_no_store_to_answer_at_once(away, restarted, workers):
-    cluster = new_network(Cluster, away, workers)
+    cluster = new_network(away, workers)
     if restarted:
         cluster.inject("wipe", restarted, for_s=0.1)
         cluster.run(3)
@@ -115,9 +112,9 @@ def test_a_new_network_needs_no_store_to_answer_at_once(away, restarted, workers
 @any_workers
 @pytest.mark.parametrize("away", [1, 2])
 def test_a_question_waits_for_the_stores_that_have_yet_to_come(away, workers):
-    cluster = new_network(Exported, away, workers)
+    cluster = new_network(away, workers, is_exported=True)
     for recorder in cluster.recorders[:away]:
-        cluster.at(cluster.now_s + 2, recorder.revive)
+        cluster.at(cluster.now_s + 2, recorder.start)
     assert_plain_answers(cluster, "a")
 
 
@@ -162,9 +159,17 @@ def test_a_node_that_starts_with_a_new_link_needs_no_witness():
 
 @pytest.mark.parametrize("node", "ab")
 def test_a_restarted_end_learns_from_its_peer_that_no_store_knew_the_link(node):
-    cluster = new_network(Exported, away=0)
+    cluster = new_network(away=0, is_exported=True)
     cluster.run(5)
     cluster.recorders[0].kill()
     cluster.inject("kill", node, for_s=0.1)
     cluster.run(3)
     assert_plain_answers(cluster, node)
+
+
+def test_no_question_waits_for_a_store_that_is_long_overdue():
+    cluster = new_network(away=1, is_exported=True)
+    cluster.run(30)
+    asked_s = cluster.now_s
+    assert look_up(cluster, "a", "a/app/unused") == "catching_up"
+    assert cluster.now_s < asked_s + 0.5

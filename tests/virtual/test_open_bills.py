@@ -26,6 +26,7 @@ def test_a_bill_shows_that_both_disks_were_lost(loses_its_store_too):
     restart_both(cluster, "wipe", "wipe")
     cluster.run(2)
     recorder.revive()
+    cluster.run(0.5)
     fulfil(cluster)
     assert_whole_or_in_doubt(cluster, 3)
 

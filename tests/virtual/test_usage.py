@@ -387,6 +387,7 @@ def test_the_orders_that_two_disks_took_with_them_are_named(disks, expected):
         node.is_restored = disks == "backups"
     restart(cluster, **old)
     cluster.recorders[0].revive()
+    cluster.run(0.5)  # Orders with IDs of their own are refused until it has answered.
     step_clocks(cluster, DAY_NS)
     use_for_days(cluster, 1)
     found = bill(cluster, per="day")

@@ -2,13 +2,14 @@
 
 import pytest
 
-from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.bills import bill, proof_of
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.lab.virtual.timing import Timing
 from entlink.link.milestones import Milestones
 from entlink.model.orders import Reason, Terms
 from entlink.runtime.faults import Fault
 from entlink.wire import client_messages as wire
+from entlink.wire.queries import GetLevels
 from entlink.wire.station_messages import Reached
 from tests.support.bills import fulfil, recorded_cluster
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
@@ -193,12 +194,14 @@ def test_a_repeated_id_gets_the_order_that_only_a_store_has(workers, are_empty):
     assert len(bill(cluster).orders) == 2
 
 
-def test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders():
+def test_a_unique_id_is_refused_while_no_store_can_name_the_lost_orders():
     cluster = recorded_cluster(seed=1)
     finished_after_a_copy(cluster, id="mine")
     cluster.recorders[0].kill()
     restart(cluster, dict.fromkeys("ab"))
-    cluster.run(1)
+    cluster.recorders[0].replace_store()
+    cluster.recorders[0].revive()
+    cluster.run(3)
     app = cluster.app("a")
     repeat = app.session.place("b", "app", key(20), app.now(), id="mine", unique_id=True)
     app.nudge()
@@ -207,16 +210,63 @@ def test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders():
     assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order may wait for a store")
-def test_a_repeated_id_finds_its_order_when_no_store_answers():
+def lost_while_the_store_is_away(requester="a", receiver="b", disks="empty"):
     cluster = recorded_cluster(seed=1)
-    finished_after_a_copy(cluster, id="mine")
+    cluster.run(3)
+    copies, order = copy_disks(cluster), cluster.app(requester).order(receiver, key(20), id="mine")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(12)
+    restart_applications(cluster)
     cluster.recorders[0].kill()
-    restart(cluster, dict.fromkeys("ab"))
+    if disks == "restored":  # The ends then need no station to tell them.
+        cluster.inject("kill_station", "a:b", for_s=0.1)
+        for node in cluster.nodes.values():
+            node.is_restored = True
+    restart(cluster, dict.fromkeys("ab") if disks == "empty" else copies)
     cluster.run(1)
+    return cluster
+
+
+@ENDS
+@pytest.mark.parametrize("disks", ["empty", "old", "restored"])
+def test_a_repeated_id_makes_no_order_while_no_store_answers(requester, receiver, disks):
+    cluster = lost_while_the_store_is_away(requester, receiver, disks)
+    app = cluster.app(requester)
+    repeat = app.order(receiver, key(20), id="mine")
+    unnamed = app.order(receiver, key(20), is_made_up=True)
+    assert run_to_end(cluster, unnamed) == ["fulfilled"]
+    assert repeat.declined.reason is Reason.CATCHING_UP and repeat.id_may_be_in_use
+    cluster.recorders[0].revive()
+    cluster.run(3)
+    repeat, new = (app.order(receiver, key(20), id=id) for id in ("mine", "new"))
+    assert run_to_end(cluster, new) == ["fulfilled"] and repeat.declined.state == "fulfilled"
+    cluster.run(10)
+    assert len(bill(cluster).orders) == 3
+
+
+def test_a_refused_repeat_does_not_hide_the_lost_order_from_a_look_up():
+    cluster = lost_while_the_store_is_away()
     repeat = cluster.app("a").order("b", key(20), id="mine")
     cluster.run(1)
     assert repeat.declined
+    assert states(cluster, cluster.operator("a"), [repeat]) == {"catching_up"}
+    cluster.recorders[0].revive()
+    cluster.run(3)
+    assert states(cluster, cluster.operator("a"), [repeat]) == {"fulfilled"}
+
+
+@pytest.mark.parametrize("is_paused", [False, True], ids=["id_in_use", "catching_up"])
+def test_the_refused_repeat_of_a_lost_order_is_counted(is_paused):
+    cluster = lost_while_the_store_is_away()
+    (recorder := cluster.recorders[0]).revive()
+    cluster.run(3)
+    if is_paused:
+        recorder.pause()
+        cluster.at(cluster.now_s + 2, recorder.resume)
+    repeat = cluster.app("a").order("b", key(21), id="mine")
+    cluster.run(12)
+    assert repeat.declined.reason is (Reason.CATCHING_UP if is_paused else Reason.ID_IN_USE)
+    assert sum(level.refused for level in recorder.ask(GetLevels(), proof_of(cluster)).levels) == 1
 
 
 @ENDS

@@ -119,6 +119,21 @@ class ThirdCopy:
             beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS)
         )
 
+    def awaits_lost_names(self, now: int) -> bool:
+        """Whether orders are known to be lost, and a store that may name them has yet to speak.
+
+        Until then any ID that an application has chosen may be a billed order's.
+        """
+        if self._is_answered:
+            return False
+        replica, since = self._replica, now - self._audience.retention_ms * MS
+        is_unheard = replica.lost_at > since and self._heard_at < replica.cold_at
+        return is_unheard or (self.has_lost_orders and self.may_repeat_unseen(now))
+
+    @property
+    def knows_of_loss(self) -> bool:
+        return self.has_lost_orders or self._replica.lost_at > -NEVER
+
     def needs_of_store(self, now: int) -> Reach:
         """A store that lacks these milestones was away, or has lost its records."""
         return self._milestones.recorded(self.lost_admissions(now))

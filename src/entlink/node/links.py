@@ -103,7 +103,8 @@ class NodeLinks(metaclass=Slotted):
 
     def recover(self, config: NodeConfig, now: int) -> None:
         """A link that only the disk knows of has been removed with its other node."""
-        log, self.inquiries.started_at = self._host.log, now
+        log = self._host.log
+        self.inquiries.started_at = self.recording.started_at = now
         self._take_on(config, now)
         for name, entry in log.recover():
             if name:

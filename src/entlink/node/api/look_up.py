@@ -58,16 +58,16 @@ def answer_look_up(
 
     def then(now: int) -> None:
         found = look_up(links, clients, connection, request, now)
-        if _is_unknown(found):
+        if _is_unknown(links, found):
             ask_stores(links, clients, connection, request.order, request.peer, stores_said, now)
         else:
             connection.send(_or_in_doubt(links, clients, connection, found))
 
     def stores_said(recorded: Recalled | None, is_unsure: bool, now: int) -> None:
         found = look_up(links, clients, connection, request, now)
-        if _is_unknown(found) and recorded and recorded.state != "running":
+        if _is_unknown(links, found) and recorded and recorded.state != "running":
             found = status_of(clients.config.name, recorded, request.ref)
-        elif _is_unknown(found) and (recorded or is_unsure):
+        elif _is_unknown(links, found) and (recorded or is_unsure):
             found = Status(request.order, "catching_up", request.ref)
         connection.send(_or_in_doubt(links, clients, connection, found))
 
@@ -143,8 +143,12 @@ def _or_in_doubt(
     )
 
 
-def _is_unknown(found: Status | Error) -> bool:
-    return isinstance(found, Status) and found.state == "unknown" and not found.refusal
+def _is_unknown(links: NodeLinks, found: Status | Error) -> bool:
+    """After a loss, a refused request may have been the repeat of a lost order."""
+    if isinstance(found, Error) or found.state != "unknown":
+        return False
+    link = links.by_peer.get(found.peer or "")
+    return not found.refusal or bool(link and link.end.third_copy.knows_of_loss)
 
 
 def _opened(record: Record) -> int:

@@ -8,7 +8,7 @@ from entlink.model.orders import Cause, Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
-from entlink.node.api.repeats import answer_repeat
+from entlink.node.api.repeats import answer_repeat, refuse_id
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -59,7 +59,7 @@ class Ordering:
             link.placing.note_unchecked(order, unchecked)
             _place_again(link, order, connection, ticket, submitted, deadline, now)
         elif used_on is not None and used_on is not link:
-            _refuse_id(link, connection, ticket, now)
+            refuse_id(link, connection, ticket, now)
         elif end.tickets.is_barred(name):
             in_doubt = link.doubts.status(connection, name)
             connection.send(in_doubt or client.Ended(name, "failed", Reason.HISTORY_LOST))
@@ -95,8 +95,10 @@ class Ordering:
             is_unsure = is_cut and not connection.is_first_with(name, submitted)
             link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
         elif is_made_up and not _may_make_up(connection, request):
-            _refuse_id(link, connection, ticket, now)
-        elif unchecked and request.unique_id:
+            refuse_id(link, connection, ticket, now)
+        elif (unchecked and request.unique_id) or (
+            not is_made_up and end.third_copy.awaits_lost_names(now)
+        ):
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):
             link.tally.refuse(connection, ticket, quote, now, submitted)
@@ -121,7 +123,7 @@ class Ordering:
         now: int,
     ) -> None:
         ticket = self._ticket(name, connection, order, order.receiver, order.bases)
-        _refuse_id(link, connection, ticket, now)
+        refuse_id(link, connection, ticket, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.to(request.peer)
@@ -187,12 +189,6 @@ def _may_make_up(connection: ClientConnection, order: client.Order) -> bool:
     return order.id.startswith(connection.client + MADE_UP) and not is_elsewhere
 
 
-def _refuse_id(link: ServedLink, connection: ClientConnection, ticket: Ticket, now: int) -> None:
-    """The tally must not remember this, as the name is another order's."""
-    connection.send(client.Refused(ticket.name, in_use := refusal(Reason.ID_IN_USE)))
-    link.end.host.totals.refused(link.end.link, connection.flow, ticket, in_use, now)
-
-
 def _place_again(
     link: ServedLink,
     order: LinkOrder,
@@ -204,7 +200,7 @@ def _place_again(
 ) -> None:
     """The link already has an order of this name. Only the request that made it is a retry."""
     if not is_same_order(order.record.ticket, ticket):
-        _refuse_id(link, connection, ticket, now)
+        refuse_id(link, connection, ticket, now)
     elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))
     else:

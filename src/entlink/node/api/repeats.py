@@ -1,4 +1,4 @@
-"""A new order whose ID is that of one which only the record stores still have."""
+"""A new order whose ID is another's, which perhaps only the record stores still have."""
 
 from msgspec.structs import replace
 
@@ -31,13 +31,27 @@ def answer_repeat(
             may_exist = found is not None or is_unsure
             if not may_exist:  # It has expired, so the next try is a new order.
                 link.end.third_copy.note_unused(name)
-            connection.send(Refused(name, refusal(Reason.CATCHING_UP), id_may_be_in_use=may_exist))
+            refuse_id(link, connection, ticket, now, Reason.CATCHING_UP, is_in_doubt=may_exist)
         elif not is_same_order(found.order.record.ticket, _as_stored(ticket, found)):
-            connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
+            refuse_id(link, connection, ticket, now)
         else:
             connection.send(status_of(clients.config.name, found, None))
 
     ask_stores(links, clients, connection, name, request.peer, stores_said, now)
+
+
+def refuse_id(
+    link: ServedLink,
+    connection: ClientConnection,
+    ticket: Ticket,
+    now: int,
+    reason: Reason = Reason.ID_IN_USE,
+    *,
+    is_in_doubt: bool = False,
+) -> None:
+    """It is counted, but the tally must not remember it, as the name may be another order's."""
+    connection.send(Refused(ticket.name, quote := refusal(reason), id_may_be_in_use=is_in_doubt))
+    link.end.host.totals.refused(link.end.link, connection.flow, ticket, quote, now)
 
 
 def _as_stored(ticket: Ticket, found: Recalled) -> Ticket:

@@ -48,6 +48,8 @@ _LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
 _ARRIVAL_NS = 3 * SECOND
 """The same, if a store has yet to reach this process. A recorder dials at least every 2 s."""
+_OVERDUE_NS = 30 * SECOND
+"""No question waits for a store that has not come so long after the node's start."""
 _TWIN_NS = 50 * MS
 """How much longer it waits after a store has found nothing, as that one may have been restored."""
 _ORDERS_A_QUESTION = 8
@@ -94,6 +96,7 @@ class Recording:
         self._use = use
         self._callers: dict[int, _Caller] = {}
         self._arrived: set[str] = set()  # the stores that have ever connected to this process
+        self.started_at = NEVER
         self._backlogs = Backlogs(host.log.ledger)
         self._questions = Questions(self._tell)
         self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
@@ -292,7 +295,8 @@ class Recording:
         within_ms = self._host.audience.retention_ms
         question = AskName(self._host.new_run(), name, within_ms, app, needs or {})
         present = {caller.store for caller in self._greeted()}
-        coming = self._stores - self._arrived if needs is not None else set()
+        may_come = needs is not None and now < self.started_at + _OVERDUE_NS
+        coming = self._stores - self._arrived if may_come else set()
         until = now + (_ARRIVAL_NS if coming else _LOOK_UP_NS)
         if not self._questions.has_room(app):
             then(Found([], False), now)
