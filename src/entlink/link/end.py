@@ -90,7 +90,9 @@ class End(metaclass=Slotted):
         self.calendar = Calendar(lambda: host.wall_ns(), self.peer, self.book)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
-        self.milestones = Milestones(self.replica, self.hardware.station, self.alarms, self.time_ms)
+        self.milestones = Milestones(
+            self.replica, self.hardware.station, host.log.sync_by, self.time_ms
+        )
         self.coverage = Coverage(
             self.replica, self.milestones, self.peer, host.audience, self.alarms, self.time_ms
         )

@@ -6,31 +6,37 @@ so a power cut leaves no witness ahead of the disks. If one is ahead, both disks
 
 from collections.abc import Callable
 
-from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
 from entlink.model.milestones import Reach, Topic, beyond, joined, latest_ms, of_topic, relabelled
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.records import Milestone, Record
 from entlink.wire.station_messages import Reached
 
+SYNC_WITHIN_NS = 500 * MS
+"""The milestone of a routine mark waits so long for a sync that some order needs."""
 STORE_LAG_NS = 3 * SECOND
-"""A recorder that is connected has been sent a milestone within this time."""
+"""A node ships its records 2 s before each routine mark, with the milestones that are then safe."""
 
 
 class Milestones:
     def __init__(
-        self, replica: Replica, station: Channel, alarms: Alarms, time_ms: Callable[[int], int]
+        self,
+        replica: Replica,
+        station: Channel,
+        sync_by: Callable[[int], None],
+        time_ms: Callable[[int], int],
     ) -> None:
         self.safe: Reach = {}
         """What both disks have."""
         self.station_since: int | None = None
         """From when the station has been a witness. It is None until it has said so."""
         self._seen: Reach = {}  # by any witness
-        self._recording: Reach = {}  # on their way to the stores
+        self._recording: list[tuple[int, Reach]] = []
+        """The first and the last that are on their way to the stores, each after when it is due."""
         self._replica, self._book = replica, replica.book
         self._station = station
-        self._alarms = alarms
+        self._sync_by = sync_by
         self._time_ms = time_ms
         self._fulfilled_ms = 0  # the last admission of an order fulfilled since the last mark
         self._last_admitted: Record | None = None
@@ -63,17 +69,19 @@ class Milestones:
         if self._windows_changed_ms() > latest_ms(of_topic(self.safe, Topic.WINDOWS)):
             self.follow_windows(now)
 
-    def follow_mark(self, now: int) -> None:
-        """A new history gets a milestone too, so that its witnesses have something to show."""
+    def precede_mark(self, now: int, *, is_urgent: bool) -> bool:
+        """Returns whether it has set one. A new history gets one, for its witnesses to show."""
         book, last = self._book, self._book.counting.last
         news = {Topic.ADMISSIONS: 0} if last is not self._last_admitted else {}
         if self._fulfilled_ms:
             news[Topic.OUTCOMES] = self._fulfilled_ms
         self._last_admitted, self._fulfilled_ms = last, 0
-        if news:
-            self._set(news, now)
+        is_urgent &= bool(news)
         if (Topic.ADMISSIONS, book.lineage) not in book.reach:
-            self._set({Topic.ADMISSIONS: 0}, now, is_urgent=False)
+            news[Topic.ADMISSIONS] = 0
+        if news:
+            self._set(news, now, is_urgent=is_urgent)
+        return bool(news)
 
     def follow_outcome(self, record: Record, now: int, *, can_wait: bool) -> None:
         """Fulfilments are many, and old disks alone never deny one. So they wait for a mark."""
@@ -87,6 +95,13 @@ class Milestones:
 
     def publish(self, reach: Reach, *, is_urgent: bool = True) -> None:
         self._replica.publish(Milestone(reach, is_urgent), Pace.TWICE if is_urgent else Pace.LATER)
+
+    def sync_soon(self, now: int) -> None:
+        """Each end calls this at a routine mark. Only the lead is waiting to hear of the sync."""
+        if self._replica.has_unsafe(Milestone):
+            self._sync_by(now + SYNC_WITHIN_NS)
+            if not self._book.leads:
+                self._replica.make_safe(is_urgent=False)
 
     def _windows_changed_ms(self) -> int:
         return max((max(w.opened, w.ended_ms) for w in self._book.windows.values()), default=0)
@@ -106,23 +121,27 @@ class Milestones:
         if not self._replica.is_alone:
             self.safe = joined(self.safe, milestone.reach)
             if self._book.leads and self._station.session:
-                pace = Pace.URGENT if milestone.is_urgent else Pace.LATER
+                pace = Pace.URGENT if milestone.is_urgent else Pace.TWICE
                 self._station.send(Reached(milestone.reach), pace)
-            if not self._recording:
+            if self._book.leads and of_topic(milestone.reach, Topic.ADMISSIONS):
                 self._await_recording(now)
 
     def _await_recording(self, now: int) -> None:
         recording = relabelled(self.safe, Topic.ADMISSIONS, Topic.RECORDED)
-        self._recording = beyond(recording, self._seen, Topic.RECORDED) if self._book.leads else {}
-        if self._recording:
-            self._alarms[self._note_recorded, None] = now + STORE_LAG_NS
+        if self._book.leads and (news := beyond(recording, self._seen, Topic.RECORDED)):
+            self._recording[1:] = [(now + STORE_LAG_NS, news)]
 
-    def _note_recorded(self, _: None, now: int) -> None:
-        if self._recording and self._replica.state is SERVING:
-            self._seen = joined(self._seen, self._recording)
+    def keep_house(self, now: int) -> bool:
+        """Call after a routine mark. Returns whether there is something to send."""
+        recorded = None
+        while self._recording and self._recording[0][0] <= now and self._replica.state is SERVING:
+            _, recorded = self._recording.pop(0)
+        if recorded:
+            self._seen = joined(self._seen, recorded)
             if self._station.session:
-                self._station.send(Reached(self._recording), Pace.ONCE)
-            self._await_recording(now)
+                has_company = self._replica.has_unsafe(Milestone)
+                self._station.send(Reached(recorded), Pace.LATER if has_company else Pace.ONCE)
+        return bool(recorded)
 
     def tell_station(self, pace: Pace = Pace.ONCE) -> None:
         """It may have restarted. It also gets what other witnesses have shown to be lost."""

@@ -520,7 +520,7 @@ class Milestone(Struct, frozen=True, array_like=True, tag=124):
 
     reach: Reach
     is_urgent: bool = True
-    """Otherwise it waits for a sync that another fact needs, or for the next flush."""
+    """Otherwise it waits a little for a sync that another fact needs."""
 
 
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved

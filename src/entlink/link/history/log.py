@@ -112,6 +112,9 @@ class SharedLog(metaclass=Slotted):
         if is_urgent:
             self._sync_at = 0
 
+    def sync_by(self, at: int) -> None:
+        self._sync_at = min(self._sync_at, at)
+
     def append(self, link: str, entry: Entry, urgent: bool) -> None:
         """An entry that is not `urgent` waits for the next sync, for a limited time.
 

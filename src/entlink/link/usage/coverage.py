@@ -204,7 +204,9 @@ class Coverage:
         is_due = is_busy or has_jumped or now - self._marked_at >= IDLE_MARK_NS
         if self._is_sure_alone(now) and (is_due or self.unsafe):
             self._mark_alone(False, now)
-        return is_due and not self.unsafe and self._mark(now, Pace.ONCE if is_busy else Pace.LATER)
+        is_due = is_due and not self.unsafe
+        has_marked = is_due and self._mark(now, Pace.ONCE if is_busy else Pace.LATER)
+        return self._milestones.keep_house(now) or has_marked
 
     def begin_session(self, now: int) -> None:
         """Call before the session admits any order."""
@@ -239,6 +241,8 @@ class Coverage:
         if not self._book.leads:
             self._channel.send(replace(marked, refused=self._refused(marked.ms)), Pace(marked.pace))
             self._lead_offset_ms = marked.ms - now // MS
+            if marked.pace == Pace.LATER:
+                self._milestones.sync_soon(now)
             self._take(Mark(marked.ms, marked.asked_at, is_urgent, True), _PASSAGE_MS, now)
             return
         for copies in self.unsafe:
@@ -253,9 +257,13 @@ class Coverage:
         if marks >= _MAX_UNSAFE or not (self._book.leads and self._is_paired(now)):
             return False
         ms = self._time_ms(now)
-        self._channel.send(Marked(ms, self._asked_at, pace, self._refused(ms)), pace)
-        self._milestones.follow_mark(now)
-        self._take(Mark(ms, now, pace is Pace.URGENT, is_echoed=False), 0, now)
+        is_urgent = pace is Pace.URGENT
+        has_milestone = self._milestones.precede_mark(now, is_urgent=is_urgent)
+        echo = Pace.LATER if has_milestone and not is_urgent else pace  # It rides on `Synced`.
+        self._channel.send(Marked(ms, self._asked_at, echo, self._refused(ms)), pace)
+        if echo is Pace.LATER:
+            self._milestones.sync_soon(now)
+        self._take(Mark(ms, now, is_urgent, is_echoed=False), 0, now)
         return True
 
     def _refused(self, ms: int) -> dict[tuple[int, int], int]:

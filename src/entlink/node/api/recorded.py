@@ -63,7 +63,10 @@ def ask_stores(
         or (end.replica.cold_at > since and end.third_copy.is_unwitnessed)
         for end in ends
     )
-    if not may_have_lost:
+    if may_have_lost:
+        # If no store need have the lost orders yet, any of them may be the one that has.
+        needs = needs if any(needs.values()) else {}
+    else:
         # Two old disks may lack a billed ticket. Any store will do, as a doubt denies nothing.
         needs = {end.link: {} for end in ends if end.tickets.doubt_of(name)}
         may_have_lost = bool(needs)
