@@ -134,6 +134,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
 - [What the fixes to 0.4.0 cost together](cost-of-the-fixes-to-0.4.0.md)
 - [What the fixes to 0.6.0 cost together](cost-of-the-fixes-to-0.6.0.md)
+- [Winning that back: milestones, memory and other routine work](routine-work.md)
 - [Bounding what waits for a worker](streams-between-workers.md)
 - [Watching 400 nodes without slowing them](monitoring.md)
 - [Reading the record store: lists, feeds, service levels and applications' questions](reading-the-store.md)

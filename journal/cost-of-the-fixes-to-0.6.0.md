@@ -2,6 +2,8 @@
 
 **The small networks deliver about what they did. The metro takes 9 to 16% more CPU time and 5 to 6% more memory, and it fulfils fewer orders on a full machine.** No audit found a violation, but that of `swarm` left fairness undecided.
 
+[A later trace](routine-work.md) found the cause of the CPU time and the memory, and no loss of goodput on a quiet host.
+
 ## Every scenario
 
 0.6.0 is 5ab01d3d, and "now" is 93c77321, so later fixes are not counted. The runs are those of `benchmarks.targets`, at their full lengths, and the two commits took turns.

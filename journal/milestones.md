@@ -34,5 +34,5 @@ That proof was [too wide](bugs/repeated-id-is-billed-twice-while-no-store-answer
 
 ## Cost
 
-A link that admits orders has one more small fact and two messages to the station every 4 s. A measured or standing order has one more fact for each verdict, loss or take-over, unless it is plainly fulfilled within a deadline of 1 s. Only news other than a plain fulfilment waits for a sync of its own, and no client waits for that.
+A link that admits orders has one more small fact and two messages to the station every 4 s, which [share other syncs](routine-work.md). A measured or standing order has one more fact for each verdict, loss or take-over, unless it is plainly fulfilled within a deadline of 1 s. Only news other than a plain fulfilment waits for a sync of its own, and no client waits for that.
 If the station shows lost news and no store answers in time, every open measured or standing order of the link ends, and not only the one that had the news.

@@ -1225,3 +1225,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A revocation without etcd named only the tokens that its folder knew](revocation-named-only-known-tokens.md)
 - [Removed nodes ran on, and took a revoked token](removed-nodes-ran-on-unnoticed.md)
 - [A restore gave up a damaged store's sound rows](restore-gave-up-sound-rows.md)
+- [An emptied store ruled out an order that the station knew to be lost](emptied-store-rules-out-a-recent-order.md)

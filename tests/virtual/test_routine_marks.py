@@ -5,8 +5,10 @@ import pytest
 from entlink.lab.virtual.cost import cost_of
 from entlink.model.milestones import Topic, beyond, latest_ms, of_topic
 from tests.support.bills import fulfil, recorded_cluster
+from tests.support.disks import copy_disks, restart
 from tests.support.virtual import ONE_PAIR
 from tests.virtual.test_archive_copy import end_of
+from tests.virtual.test_third_copy import states
 
 MARKS = 8
 
@@ -62,3 +64,19 @@ def test_a_power_cut_after_a_routine_mark_leaves_no_witness_ahead_of_the_disks(c
     cluster.run(10)
     assert not any(end_of(cluster, node).third_copy.has_lost_orders for node in "ab")
     fulfil(cluster)
+
+
+def test_an_emptied_store_cannot_rule_out_an_order_of_which_the_station_has_just_heard():
+    cluster = recorded_cluster(stores=2, seed=1)
+    cluster.run(10)
+    disks, (emptied, twin) = copy_disks(cluster), cluster.recorders
+    before = of_topic(station_s_reach(cluster), Topic.ADMISSIONS)
+    orders = fulfil(cluster)
+    cluster.run_until(lambda: beyond(station_s_reach(cluster), before, Topic.ADMISSIONS))
+    twin.pause()
+    emptied.kill()
+    emptied.replace_store()
+    restart(cluster, disks)
+    emptied.revive()
+    cluster.run(3)
+    assert states(cluster, cluster.operator("a"), orders) == {"catching_up"}

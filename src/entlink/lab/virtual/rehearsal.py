@@ -13,7 +13,8 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 
 _ROUNDS = 5
-_GAP_S = 0.2
+_GAP_S = 0.5
+"""A round then lasts long enough for a mark and a shipment of records."""
 _LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
 _TIMING = Timing(local_devices=True, lifelines=True, names_clocks=True)
 _ORDERS = (
@@ -28,7 +29,7 @@ _ORDERS = (
 def rehearse(rounds: int = _ROUNDS) -> Cluster:
     logging.disable()
     try:
-        cluster = Cluster([_LINK], timing=_TIMING)
+        cluster = Cluster([_LINK], timing=_TIMING, stores=1)
         both_ways = (*_ORDERS, *(replace(order, node="b", peer="a") for order in _ORDERS))
         for row, order in enumerate(both_ways * rounds):
             application = cluster.app(order.node)

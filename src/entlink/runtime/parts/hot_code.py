@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 from types import CodeType, FrameType, FunctionType
 
-from entlink.runtime.parts import heap
+from entlink.runtime.parts import heap, hot_names
 
 _HOSTS = (
     "entlink.runtime.io.",
@@ -21,7 +21,13 @@ _HOSTS = (
     "entlink.storage.directory",
 )
 """Real parts run these too, where a rehearsal has its virtual cluster."""
-_NOT_IN_PARTS = "entlink.lab.", "entlink.client."
+_SELDOM = (
+    *(f"entlink.{package}." for package in hot_names.NODE_PACKAGES),
+    *("collections", "contextlib", "enum", "functools", "logging", "pathlib", "threading"),
+    *("genericpath", "os", "posixpath", "random", "signal", "socket", "_weakrefset"),
+)
+"""A start, an overload or a fault runs some of this code, and a node copies each page that runs."""
+_NOT_IN_PARTS = "entlink.lab.", "entlink.client.", "entlink.records."
 _HARDWARE = "entlink.station.", "entlink.simulator."
 
 
@@ -31,10 +37,13 @@ def gather(rehearse: Callable[[], object]) -> list[object]:
     Keep the result, or its memory becomes holes that would scatter a part's own objects.
     """
     functions = _run_by(rehearse)
-    codes = [function.__code__ for function in functions]
+    seldom = _defined_in(_SELDOM, but={*functions})
+    codes = [function.__code__ for function in (*functions, *seldom)]
     by_products = [code.co_code for code in codes]  # Making a copy would make these among them.
     heap.fill_holes()
     copies = {function: _copy_of(function) for function in functions}
+    for function in seldom:
+        function.__code__ = _fresh(function.__code__)
     for name, module in list(sys.modules.items()):
         if name.startswith("entlink."):
             classes = [each for each in vars(module).values() if isinstance(each, type)]
@@ -55,15 +64,16 @@ def _run_by(rehearse: Callable[[], object]) -> list[FunctionType]:
     finally:
         sys.setprofile(None)
     gc.collect()
-    ours = {
-        id(each.__code__): each
-        for each in gc.get_objects()
-        if type(each) is FunctionType and str(each.__module__).startswith("entlink.")
-    }
+    ours = {id(each.__code__): each for each in _defined_in(("entlink.",), but=set())}
     run = [ours.pop(code) for code in called if code in ours]
     run += [each for each in ours.values() if each.__module__.startswith(_HOSTS)]
     wanted = [each for each in run if not each.__module__.startswith(_NOT_IN_PARTS)]
     return sorted(wanted, key=lambda each: each.__module__.startswith(_HARDWARE))
+
+
+def _defined_in(modules: tuple[str, ...], but: set[FunctionType]) -> list[FunctionType]:
+    every = (each for each in gc.get_objects() if type(each) is FunctionType)
+    return [each for each in every if str(each.__module__).startswith(modules) and each not in but]
 
 
 def _copy_of(function: FunctionType) -> FunctionType:
