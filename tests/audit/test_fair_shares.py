@@ -232,6 +232,25 @@ def test_a_slow_machine_excuses_nothing_if_answers_are_quick(timed):
     assert denied(scenario, admitting(modest=0.2), settings=[timed])
 
 
+@pytest.mark.parametrize(
+    ("slower_ms", "terms", "is_found"),
+    [
+        ([2], SENSING, True),
+        ([10], KEY, True),
+        ([11], KEY, False),
+        ([6, 6], KEY, False),
+        ([2], Terms("measure", 1, 0.9, 60), True),
+        ([10], Terms("measure", 1, 0.9, 60), False),
+    ],
+)
+def test_a_fault_that_slows_syncs_by_up_to_10_ms_excuses_only_the_orders_that_it_rules_out(
+    slower_ms, terms, is_found
+):
+    faults = [Fault(0, "disk_slow", "*", 100, ms) for ms in slower_ms]
+    scenario = Scenario([LINK], poisson({"modest": 0.2}, terms).orders, faults)
+    assert bool(denied(scenario, lambda _: None)) == is_found
+
+
 def test_answers_that_are_slower_than_a_disk_excuse_no_more_than_it_would():
     assert denied(poisson({"modest": 1}, SENSING), admitting(modest=0.2), answer_ms=100)
 

@@ -294,11 +294,27 @@ class Disruptions:
         lost = (self.clocks.earliest(start) for start, _ in self._truth.links[story.link].lost)
         return min([FOREVER, *upsets, *lost])
 
-    def is_calm(self, story: Story) -> bool:
-        """Whether nothing hindered the link or the applications, from shortly before the order."""
+    def added_sync_ms(self, story: Story) -> float:
+        """The most that faults can have added to a sync, from shortly before the order."""
+        start, end = self._calm_span(story)
+        return max(
+            sum(
+                fault.value
+                for scope in ("*", node)
+                for fault, (began, until) in self._faults.get(scope, ())
+                if fault.action == "disk_slow" and began <= end and until >= start
+            )
+            for node in story.link.split(":")
+        )
+
+    def _calm_span(self, story: Story) -> Interval:
         start = self.clocks.earliest(story.submitted) - RECOVERY_NS
-        end = min(self.clocks.latest(story.open_until), self.ended)
-        if self._on_link(story.link, faults.hinders_orders).touch(start, end):
+        return start, min(self.clocks.latest(story.open_until), self.ended)
+
+    def is_calm(self, story: Story, hinders: _Kind = faults.hinders_orders) -> bool:
+        """Whether nothing hindered the link or the applications, from shortly before the order."""
+        start, end = self._calm_span(story)
+        if self._on_link(story.link, hinders).touch(start, end):
             return False
         if self.lingering(story.link).touch(start, end):
             return False

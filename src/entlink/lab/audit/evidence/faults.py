@@ -19,6 +19,8 @@ _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end gives its station a second at least. A handshake can take half of that."""
 _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
+ORDINARY_SYNC_MS = 10
+"""Syncs that take up to this much longer are an ordinary condition."""
 UPSETS_CLOCKS = _LOSES_DEVICES | {"slew"}
 OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
 _REFUSES_ORDERS = frozenset({"drain", "drain_link", "stop_accepting"})
@@ -96,6 +98,10 @@ def removes_peer(fault: Fault) -> bool:
 def hinders_orders(fault: Fault) -> bool:
     """Whether the link may rightly refuse what it would otherwise serve."""
     return is_outage(fault) or fault.action in _SLOWS | OFF_CALIBRATION | _REFUSES_ORDERS
+
+
+def hinders_beyond_disks(fault: Fault) -> bool:
+    return fault.action != "disk_slow" and hinders_orders(fault)
 
 
 def notice_ns(fault: Fault, link: LinkPhysics) -> int:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
+from entlink.lab.audit.evidence.faults import ORDINARY_SYNC_MS, hinders_beyond_disks
 from entlink.lab.audit.evidence.history import Application
 from entlink.lab.audit.evidence.links import SECOND, LinkPhysics, link_between
 from entlink.lab.audit.evidence.needs import Need, need, slow_disks_s
@@ -69,6 +70,7 @@ class _Claim:
     """Of the whole link at first, and then of the qubits that it finds free."""
     weights: tuple[float, float]
     """Its application's least and greatest."""
+    added_sync_ms: float
     modest: bool = False
     is_first: bool = False
     """Of the modest orders."""
@@ -118,7 +120,7 @@ def check_fairness(
             continue
         if (is_shed := _is_rightly_shed(claim, claims, disruptions)) is None:
             findings.doubt(Doubt.BUSY_NODE)
-        elif not is_shed and reason not in NOT_ABOUT_SHARING and disruptions.is_calm(story):
+        elif not is_shed and reason not in NOT_ABOUT_SHARING and _is_unhindered(claim, disruptions):
             findings.owed_orders += 1
             findings.owed_unserved += claim.unserved
             for who in (story.requester.app, "modest applications"):
@@ -139,6 +141,12 @@ def check_fairness(
             f"were within its share, from {owed[0].at:.0f} s to {owed[-1].at:.0f} s"
         )
         findings.violation(Kind.SHARE_DENIED, detail, link=link)
+
+
+def _is_unhindered(claim: _Claim, disruptions: Disruptions) -> bool:
+    """An ordinary slow disk excuses nothing, since the order's need allows for it."""
+    is_ordinary = claim.added_sync_ms <= ORDINARY_SYNC_MS
+    return is_ordinary and disruptions.is_calm(claim.story, hinders_beyond_disks)
 
 
 def _met_its_own_bounds(claim: _Claim, rights: Entitlements) -> bool:
@@ -276,8 +284,9 @@ def _owed(
             claim.is_first = not ahead
             ahead += [e for e in queue if not e.modest and _is_entitled(e, claims, weight)]
             ahead += _racing(claims, index)
-            disks_s = slow_disks_s(claim.story.terms, sync_s)
-            if disks_s and (ahead or often_served[claim.story.terms] <= {claim.who[1]}):
+            disks_s = slow_disks_s(claim.story.terms, sync_s + claim.added_sync_ms / 1000)
+            is_untried = often_served[claim.story.terms] <= {claim.who[1]}
+            if disks_s and (ahead or is_untried or claim.added_sync_ms):
                 claim.need = Need(claim.need.work_s, claim.need.sure_s + disks_s)
             if _fits_behind(claim, ahead, queue, reserve):
                 yield claim
@@ -392,6 +401,7 @@ def _claim(
         held,
         need(link, story.terms, link.qubits),
         rights.weights(applications(story)[0]),
+        disruptions.added_sync_ms(story),
     )
 
 
