@@ -11,6 +11,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS, doubt_delays
+from entlink.link.leeway import leeway_of
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.link.tickets import restoring
@@ -42,7 +43,7 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
+        decisions = records.TakenOver, records.Rebased, records.Reserved
         return {
             peer.Serve: self._on_serve,
             peer.Answer: self._on_answer,
@@ -57,6 +58,7 @@ class Follower:
                 end, end.replica.receive(said.fact), now
             ),
             records.Committed: self._on_committed,
+            records.OrderStopped: self._on_stopped,
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
             records.Found: self._on_found,
@@ -201,12 +203,17 @@ class Follower:
             end.applications.measures(order)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:
-        if order := self._end.replica.receive(committed):
-            self._end.readout.committed(order, committed.commit)
+        leeway = leeway_of(self._end, committed.name, now)
+        if order := self._end.replica.receive(committed, leeway):
+            self._end.readout.committed(order, committed.commit, leeway)
         saves = self._end.host.log.saves
         saves.expect_steps()
         if saves.delay != self._timing.saves:
             self._report_timing((), Pace.LATER, now)
+
+    def _on_stopped(self, stopped: records.OrderStopped, now: int) -> None:
+        leeway = None if stopped.failure else leeway_of(self._end, stopped.name, now)
+        self._end.replica.receive(stopped, leeway)
 
     def _on_closed(self, closed: records.GrantClosed, now: int) -> None:
         if order := self._end.replica.receive(closed):

@@ -8,7 +8,8 @@ from functools import partial
 from entlink.link import recovery
 from entlink.link.end import End
 from entlink.link.history.entries import Removed
-from entlink.link.history.replica import SERVING
+from entlink.link.history.replica import SERVING, Leeway
+from entlink.link.leeway import leeway_of
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.model.slot import HANDOVER_LIMIT_NS
@@ -63,9 +64,14 @@ class Steps:
                     end.want_arm(stamp, now)
 
     def decide(self, order: LinkOrder, decided: Decided, now: int) -> None:
-        """Publish the verdict of the order's holder."""
-        replica = self._replica
-        self._decided(replica.publish(decided, replica.with_sync()) or order, now)
+        """Publish the verdict of the order's holder. Only the second disk may take its time."""
+        order = self._replica.publish_step(decided, self._leeway(decided, now)) or order
+        self._end.host.log.hurry()
+        self._decided(order, now)
+
+    def _leeway(self, decided: Decided, now: int) -> Leeway | None:
+        is_fulfilled = decided.verdict.state == "fulfilled"
+        return leeway_of(self._end, decided.name, now) if is_fulfilled else None
 
     def _on_news(self, fact: Fact, now: int) -> None:
         if (order := self._replica.receive(fact)) and not order.is_flat:
@@ -104,7 +110,7 @@ class Steps:
             self._end.changed(order, now)
 
     def on_decided(self, decided: Decided, now: int) -> None:
-        if order := self._replica.receive(decided):
+        if order := self._replica.receive(decided, self._leeway(decided, now)):
             self._decided(order, now)
 
     def _decided(self, order: LinkOrder, now: int) -> None:
@@ -156,7 +162,8 @@ class Steps:
             end.changed(order, now)
         if end.coverage.unsafe:
             end.coverage.take_safe()
-        if replica.awaits_peer:
-            end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, now)
+        if replica.awaits_peer or replica.peer_leeway_ns:
+            leeway_ns = 0 if replica.awaits_peer else replica.peer_leeway_ns
+            end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, leeway_ns, now)
         if end.epoch_is_due:
             end.role.new_condition(now)

@@ -34,12 +34,13 @@ class Watch(metaclass=Slotted):
         self._alarms = alarms
         self._peer = peer
         self._station = station
-        self._read_every_ns = 0
+        self._read_every_ns = self._leeway_ns = 0
         self._since: dict[_Owed, int] = {}  # since when the peer has owed a word
 
-    def expect_sync(self, sync_ns: int, now: int) -> None:
-        if _SYNC not in self._since:
-            self._expect(_SYNC, sync_ns, now)
+    def expect_sync(self, sync_ns: int, leeway_ns: int, now: int) -> None:
+        if _SYNC not in self._since or leeway_ns < self._leeway_ns:
+            self._leeway_ns = leeway_ns
+            self._expect(_SYNC, sync_ns + leeway_ns, now)
 
     def expect_answer(self, name: str, now: int) -> None:
         self._expect(name, _WORK_NS, now)

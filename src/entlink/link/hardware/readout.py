@@ -8,7 +8,7 @@ from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
 from entlink.link.history.entries import DroppedOutcomes, SavedOutcomes
-from entlink.link.history.replica import Replica
+from entlink.link.history.replica import Leeway, Replica
 from entlink.link.order import LinkOrder
 from entlink.wire.channel import Channel
 from entlink.wire.records import Commit
@@ -23,7 +23,7 @@ class Readout:
         self._alarms = alarms
         self._nonce: int | None = None
         self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
-        self._awaited: dict[int, tuple[LinkOrder, Commit]] = {}
+        self._awaited: dict[int, tuple[LinkOrder, Commit, Leeway | None]] = {}
         self._overdue: set[int] = set()  # those that were awaited when the device was last probed
 
     def begin(self, nonce: int | None) -> list[LinkOrder]:
@@ -32,18 +32,18 @@ class Readout:
         Returns the orders whose outcomes will now never come.
         """
         self._nonce = nonce
-        bereft = [order for order, _ in self._awaited.values()]
+        bereft = [order for order, *_ in self._awaited.values()]
         self._awaited.clear()
         if nonce is not None:
             self._unclaimed.clear()
         return bereft
 
-    def committed(self, order: LinkOrder, commit: Commit) -> None:
+    def committed(self, order: LinkOrder, commit: Commit, leeway: Leeway | None) -> None:
         order.note_made(commit.position)
         if batch := self._unclaimed.pop(commit.attempts[0], None):
-            self._save(order, commit, batch)
+            self._save(order, commit, leeway, batch)
         elif commit.nonce == self._nonce:
-            self._awaited[commit.attempts[0]] = (order, commit)
+            self._awaited[commit.attempts[0]] = order, commit, leeway
             self._alarms.setdefault((self._ask_device, None), 0)
 
     def sample(self, sample: device.Sample, _: int) -> None:
@@ -90,7 +90,9 @@ class Readout:
         if self._awaited:
             self._hardware.device.probe()
 
-    def _save(self, order: LinkOrder, commit: Commit, batch: device.Outcomes) -> None:
+    def _save(
+        self, order: LinkOrder, commit: Commit, leeway: Leeway | None, batch: device.Outcomes
+    ) -> None:
         count = len(commit.seqs)
         outcomes = SavedOutcomes(order.name, commit.stamp, batch.bases[:count], batch.bits[:count])
-        self._replica.save(outcomes, urgent=True)
+        self._replica.save(outcomes, urgent=not leeway, leeway=leeway)

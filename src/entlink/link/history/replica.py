@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from enum import Enum
 from operator import attrgetter
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -80,15 +80,24 @@ _STAMP_OF: dict[type, Callable[[Any], int]] = {
 }
 
 
+class Leeway(NamedTuple):
+    """A fact may wait so long for a sync that something else asks for, at each end."""
+
+    ns: int
+    until: int
+
+
 class _Facts:
     """One end's facts in this session, and how many of them each disk has."""
 
-    __slots__ = ("awaited", "count", "here", "syncing", "there", "unsafe")
+    __slots__ = ("awaited", "count", "here", "put_off", "syncing", "there", "unsafe")
 
     def __init__(self) -> None:
         self.count = self.syncing = self.here = self.there = 0
         self.awaited = 0
         """The count at the last fact that someone is waiting for."""
+        self.put_off = 0
+        """The same for the facts that have a `Leeway`, which `awaited` leaves out."""
         self.unsafe: deque[tuple[int, int, _Watched]] = deque()
         """The unsafe facts that something waits for, each with its count and its stamp or 0."""
 
@@ -120,6 +129,8 @@ class Replica:
         """When this end last learnt that neither disk has some of the link's finished orders."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
+        self.peer_leeway_ns = 0
+        """The shortest leeway of the facts that the peer has yet to sync, or 0 if none has any."""
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
         self._syncing_verdicts: dict[str, int] = {}  # this session's, by order
@@ -206,7 +217,7 @@ class Replica:
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
         self.is_alone, self.lent_through, self._wanted = False, 0, None
-        self._syncing_verdicts = {}
+        self._syncing_verdicts, self.peer_leeway_ns = {}, 0
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
         if self._channel.session:
@@ -232,11 +243,15 @@ class Replica:
         own.unsafe.append((own.count, max([book.marks.filed_through, *stamps]), book.removed))
         self.save(book.removed, urgent=True)
 
-    def save(self, entry: Entry, *, urgent: bool = False) -> LinkOrder | None:
+    def save(
+        self, entry: Entry, *, urgent: bool = False, leeway: Leeway | None = None
+    ) -> LinkOrder | None:
         """Apply and log an entry at this end only."""
         order = self.book.apply(entry)
         self._write_records()
         self._log.append(self.book.link, entry, urgent)
+        if leeway:
+            self._log.sync_by(leeway.until)
         return order
 
     def with_sync(self, spare_ns: int = NEVER) -> Pace:
@@ -249,7 +264,9 @@ class Replica:
         is_brisk = sync_ns <= _BRISK_SYNC_NS and _SYNCS_TO_SPARE * sync_ns <= spare_ns
         return LATER if is_brisk else TWICE
 
-    def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> LinkOrder | None:
+    def publish(
+        self, fact: Fact, pace: Pace, within: Struct | None = None, leeway: Leeway | None = None
+    ) -> LinkOrder | None:
         """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it.
 
         A fact that someone waits for is followed by `Synced`, and so need not be sent urgently.
@@ -262,7 +279,11 @@ class Replica:
             assert self.catch_up is not None
             self.catch_up.send_ahead(fact.name)
         self._channel.send(within or fact, pace)
-        return self._take(fact, self._own)
+        return self._take(fact, self._own, leeway)
+
+    def publish_step(self, fact: Fact, leeway: Leeway | None) -> LinkOrder | None:
+        """Publish a fact that both ends must sync. With a leeway, they always do so in turn."""
+        return self.publish(fact, LATER if leeway else self.with_sync(), None, leeway)
 
     def admit(
         self, opened: OrderOpened, pace: Pace | None = None, within: Struct | None = None
@@ -335,8 +356,8 @@ class Replica:
                 self.make_safe(is_urgent=True)
         return has_any
 
-    def receive(self, fact: Fact) -> LinkOrder | None:
-        return self._take(fact, self._received)
+    def receive(self, fact: Fact, leeway: Leeway | None = None) -> LinkOrder | None:
+        return self._take(fact, self._received, leeway)
 
     def begin_sync(self) -> None:
         self._write_records()
@@ -348,6 +369,7 @@ class Replica:
         own, received = self._own, self._received
         if own.here != own.syncing or received.here != received.syncing:
             awaited = own.awaited > own.here or received.awaited > received.here
+            awaited = awaited or own.put_off > own.here or received.put_off > received.here
             own.here, received.here = own.syncing, received.syncing
             if (wanted := self._wanted) and own.here >= wanted[0] and received.here >= wanted[1]:
                 awaited, self._wanted = True, None
@@ -361,6 +383,8 @@ class Replica:
         own, received = self._own, self._received
         own.there, received.there = synced.received, synced.own
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
+        if self.peer_leeway_ns and own.there >= own.put_off and received.there >= received.put_off:
+            self.peer_leeway_ns = 0
 
     def on_own_disk(self) -> list[int]:
         """The stamps of this end's decisions that only the peer's disk may lack."""
@@ -398,13 +422,13 @@ class Replica:
             self.safe_stamp = max(self.safe_stamp, entry.record.revision)
         return self.save(entry, urgent=isinstance(entry, Marks))  # which end a merge
 
-    def _take(self, fact: Fact, facts: _Facts) -> LinkOrder | None:
+    def _take(self, fact: Fact, facts: _Facts, leeway: Leeway | None) -> LinkOrder | None:
         facts.count += 1
         kind, book = type(fact), self.book
         if kind in _UNWATCHED or (type(fact) is Acked and not (fact.settled or fact.cursor.lost)):
             is_urgent = False
         else:
-            is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
+            is_urgent = self._watch(fact, facts, leeway)  # type: ignore[arg-type]
         order = APPLIERS[kind](book, fact)
         is_usual = kind in _FOLDED and order and order.stored
         if order and is_usual and order.record.revision == order.record.opened:
@@ -424,8 +448,8 @@ class Replica:
             self._log.append(self.book.link, OrderOpened(order.record), False)
         self._unwritten.clear()
 
-    def _watch(self, fact: _Watched, facts: _Facts) -> bool:
-        """Have `next_safe` return the fact in time. Returns whether anyone waits for that."""
+    def _watch(self, fact: _Watched, facts: _Facts, leeway: Leeway | None = None) -> bool:
+        """Have `next_safe` return the fact in time. Returns whether it must be synced at once."""
         stamp = 0
         if type(fact) is Decided:
             self._keep_safe_verdict(fact.name)
@@ -441,5 +465,10 @@ class Replica:
         elif not isinstance(fact, Noted | TicketFact | WindowsChanged | Milestone):
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
+        if leeway:
+            facts.put_off = facts.count
+            self.peer_leeway_ns = min(leeway.ns, self.peer_leeway_ns or NEVER)
+            self._log.sync_by(leeway.until)
+            return False
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return True

@@ -15,6 +15,7 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.fruitless import FruitlessSpell, Progress
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
+from entlink.link.leeway import leeway_of
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.link.tickets import restoring
@@ -243,7 +244,7 @@ class Lead(metaclass=Slotted):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
             if order.vouched or not record.both_ends_restarted:
                 seal = records.OrderStopped(order.name, self._epochs.stamp(), None)
-                self._end.replica.publish(seal, self._end.replica.with_sync())
+                self._end.replica.publish_step(seal, leeway_of(self._end, order.name, now))
             elif self._end.clock.known:
                 self._end.alarms[self._expire, order] = self._end.clock.local_after(order.due)
         elif self._epochs.is_equipped():
@@ -476,10 +477,10 @@ class Lead(metaclass=Slotted):
             link = self._end.calibration
             fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
             commit = records.Commit(*place, seqs, bells, [batch.first_at], fidelity=fidelity)
-            replica = self._end.replica
-            replica.publish(records.Committed(order.name, commit), replica.with_sync())
+            leeway = leeway_of(self._end, order.name, now)
+            self._end.replica.publish_step(records.Committed(order.name, commit), leeway)
             self._end.watch.forget(order)
-            self._end.readout.committed(order, commit)
+            self._end.readout.committed(order, commit, leeway)
             self._end.host.log.saves.expect_steps()
         if order:
             self.advance(order, now)

@@ -367,7 +367,8 @@ class Coverage:
             return
         self._news[order] = news
         if self._audience.is_expected:
-            self._replica.make_safe(is_urgent=True)
+            has_a_sync = _is_whole(record) and order.name in self._replica.unsafe_verdicts
+            self._replica.make_safe(is_urgent=not has_a_sync)
         self._has_skipped |= not self._audience.is_present
         if self._audience.is_present:
             if len(self.unsafe) < _MAX_UNSAFE or self.unsafe[-1].mark:
