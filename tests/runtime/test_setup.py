@@ -248,6 +248,13 @@ def test_loopback_ports_are_reserved_and_outside_the_ephemeral_range(layout):
             probe.bind((at.host, at.port))
 
 
+def test_a_network_on_another_loopback_host_gets_no_port_that_a_part_could_bring_there(tmp_path):
+    first = create_network(tmp_path, CHAIN, hosts=["127.0.0.2"])
+    ports = [at.port for at in load_network(first).parts.values()]
+    with pytest.raises(NetworkError, match=r"127\.0\.0\.3 has too few free ports"):
+        next(addresses.free_ports("127.0.0.3", among=ports))
+
+
 @pytest.mark.parametrize("size", [1, 3, None])
 def test_stations_keep_to_their_size_and_to_their_leads_host(size, monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(32)))

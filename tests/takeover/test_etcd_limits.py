@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.runtime.config import changes, pieces
-from entlink.runtime.config.addresses import free_ports
+from entlink.runtime.config.addresses import FREE_PORTS, free_ports
 from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.etcd import Etcd, EtcdDown, EtcdRefused, Put, _range, _tokens
 from entlink.runtime.config.layout import Layout
@@ -281,7 +281,7 @@ def test_status_names_a_user_that_may_only_read(site, capsys):
 
 
 def test_every_port_follows_the_base_port(tmp_path):
-    base = next(free_ports(A, B))
+    base = next(free_ports(A, B, among=FREE_PORTS))  # Near their end, the ports would wrap round.
     with start_etcd(tmp_path / "etcd") as etcd:
         plan = TakeoverPlan(Takeover((etcd.url,)))
         first = create_network(tmp_path / "net", CHAIN, hosts=(A, B), base_port=base, takeover=plan)

@@ -109,7 +109,11 @@ class Resolver:
 
 
 def free_ports(*hosts: str, among: Iterable[int] | None = None) -> Iterator[int]:
-    """Ports that are free now on these loopback hosts. No other search finds them for a minute."""
+    """Ports that are free now on these loopback hosts. No other search finds them for a minute.
+
+    That holds for searches on other loopback hosts too, as a part that moves keeps its port.
+    """
+    hosts = tuple(dict.fromkeys((LOOPBACK, *map(machine, hosts))))
     start = random.SystemRandom().randrange(len(FREE_PORTS))
     for port in among or itertools.chain(FREE_PORTS[start:], FREE_PORTS[:start]):
         try:
@@ -120,7 +124,7 @@ def free_ports(*hosts: str, among: Iterable[int] | None = None) -> Iterator[int]
                 raise NetworkError(f"cannot listen on {host}: {error.strerror}") from error
         else:
             yield port
-    raise NetworkError(f"{host} has too few free ports: give a base port")
+    raise NetworkError(f"{hosts[-1]} has too few free ports: give a base port")
 
 
 def _reserve(address: Address) -> None:
