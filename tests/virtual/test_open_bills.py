@@ -14,15 +14,16 @@ def assert_whole_or_in_doubt(cluster, orders):
     assert billed == orders or found.links["a:b"].state != "complete"
 
 
-@fails_if("loses_its_store_too", "the link then seems to be a new one")
-def test_a_bill_shows_that_both_disks_were_lost(loses_its_store_too):
+@fails_if("station_restarts", "the link then seems to be a new one")
+def test_a_bill_shows_that_both_disks_were_lost(station_restarts):
     cluster = recorded_cluster()
     fulfil(cluster, 2)
     agreed(cluster)
     (recorder,) = cluster.recorders
     recorder.kill()
-    if loses_its_store_too:
-        recorder.replace_store()
+    recorder.replace_store()
+    if station_restarts:
+        cluster.inject("kill_station", "a:b", for_s=0.1)
     restart_both(cluster, "wipe", "wipe")
     cluster.run(2)
     recorder.revive()
@@ -31,24 +32,24 @@ def test_a_bill_shows_that_both_disks_were_lost(loses_its_store_too):
     assert_whole_or_in_doubt(cluster, 3)
 
 
-@fails_if("is_unheard", "a machine's snapshot has the note of its clean stop")
-def test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop(is_unheard):
+@fails_if("station_restarts", "a machine's snapshot has the note of its clean stop")
+def test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop(station_restarts):
     cluster = unsupervised()
     fulfil(cluster)
     agreed(cluster)
     restart_both(cluster, "restart", "restart")
     machines = {node: (node.disk.snapshot(), node._last_mark) for node in cluster.nodes.values()}
-    if is_unheard:
-        cluster.recorders[0].kill()
+    cluster.recorders[0].kill()
     cluster.run(2)
     fulfil(cluster)
     cluster.run(5)
     restart_both(cluster, "restart", "restart")
     for node, (disk, node._last_mark) in machines.items():
         node.disk.restore(disk)
+    if station_restarts:
+        cluster.inject("kill_station", "a:b", for_s=0.1)
     cluster.run(2)
-    if is_unheard:
-        cluster.recorders[0].revive()
+    cluster.recorders[0].revive()
     assert_whole_or_in_doubt(cluster, 2)
 
 

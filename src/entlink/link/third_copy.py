@@ -268,6 +268,9 @@ class ThirdCopy:
         """Admissions never come back, so the disks only note from when they have been missed."""
         lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
         self.has_lost_orders = bool(lost)
+        if lost and (covered := self._book.covered).since_ms <= latest_ms(lost):
+            # A snapshot of a whole machine has the note of a clean stop, which vouched for these.
+            self._replica.save(replace(covered, since_ms=NEVER, cold_ms=NEVER))
         if new := {
             (int(Topic.LOSSES), lineage): max(self._time_ms(now), ms)
             for (_, lineage), ms in lost.items()

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.link.usage.counting import MAX_ENTRIES
-from entlink.model.milestones import Reach, joined
+from entlink.model.milestones import Reach, Topic, joined, of_topic
 from entlink.model.time import NEVER
 from entlink.records.stretches import Times, fused, longest, widened, within, without
 from entlink.wire.queries import Certainty, Coverage, Period
@@ -149,6 +149,14 @@ class Known(Struct, array_like=True, tag=2):
         start_ms = self.covered[0][0] if self.covered else NEVER
         return min(start_ms, max(self.first_ms, start_ms - RECALLED_MS))
 
+    @property
+    def has_lost_start(self) -> bool:
+        """Whether the link, when it seemed new, learnt of a history that this store never had."""
+        return any(
+            (Topic.ADMISSIONS, lineage) not in self.reach and ms < self.began_ms + HOUR_MS
+            for (_, lineage), ms in of_topic(self.reach, Topic.LOSSES).items()
+        )
+
     def holes(self) -> tuple[Times, Times]:
         """The times before the last span that are in none: the `incomplete` and the `presumed`."""
         spans = (self.began_ms, self.began_ms), *self.covered
@@ -173,7 +181,9 @@ class Known(Struct, array_like=True, tag=2):
         short = ((within((hour,), began_ms, now_ms) or (hour,))[0] for hour in hours)
         gaps = *lost, *within(self.incomplete, began_ms, NEVER), (began_ms, self.dropped_ms), *short
         presumed += within(self.presumed, began_ms, NEVER)
-        head = () if self.is_from_start else ((began_ms - RECALLED_MS, began_ms),)
+        before = ((began_ms - RECALLED_MS, began_ms),)
+        gaps += before if self.has_lost_start else ()
+        head = () if self.is_from_start else before
         tail = (self._verified_ms(asked), max(now_ms, asked.since_ms + 1))
         since_s = max(began_ms, self.dropped_ms) // 1000
         found = Coverage(asked.link, "complete", since_s, self.through_ms // 1000)
