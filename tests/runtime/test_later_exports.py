@@ -1,5 +1,7 @@
 """Without etcd, an export reaches each host that needs one, and destroys no later secrets."""
 
+import shutil
+
 import pytest
 
 from entlink.runtime.config import changes
@@ -8,7 +10,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import create_network
-from tests.support.cluster import FAST
+from tests.support.cluster import FAST, eventually
 
 OTHER = "127.0.0.2"
 
@@ -43,3 +45,32 @@ def test_a_revoked_token_is_not_exported_over_its_successor(layout, tmp_path):
     assert host.secrets("c").read_bytes() == current
     changes.renew_application(layout, "key")
     export_host(layout, OTHER, host.directory)
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
+def test_a_folder_from_a_backup_exports_only_once_it_has_the_hosts_secrets(layout, tmp_path, copy):
+    changes.add_application(layout, "key")
+    export_all(layout, tmp_path / "out")
+    eventually(lambda: (tmp_path / "now").touch() or is_later(tmp_path / "now", layout.anchor))
+    backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup", copy_function=copy))
+    changes.renew_application(layout, "key")
+    host = export_host(layout, OTHER, tmp_path / "host")
+    with pytest.raises(NetworkError, match="is a copy"):
+        export_host(backup, OTHER, tmp_path / "new")
+    assert not (tmp_path / "new").exists()
+    shutil.copy(host.secrets("c"), backup.secrets("c"))
+    backup.anchored_at.unlink()
+    for name in "new", "newer":
+        again = export_host(backup, OTHER, tmp_path / name)
+        assert again.secrets("c").read_bytes() == host.secrets("c").read_bytes()
+
+
+def test_a_renamed_folder_is_no_copy(layout, tmp_path):
+    export_all(layout, tmp_path / "out")
+    export_all(Layout(layout.directory.rename(tmp_path / "renamed")), tmp_path / "again")
+    assert (tmp_path / "again" / OTHER).exists()
+
+
+def is_later(file, other):
+    """Files are dated in steps of some milliseconds."""
+    return file.stat().st_ctime_ns > other.stat().st_ctime_ns

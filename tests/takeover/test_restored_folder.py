@@ -62,3 +62,23 @@ def test_a_rotation_that_has_ended_since_the_backup_is_not_repeated(site):
     for phase in rotation.Phase:
         rotation.rotate(first, phase)
     assert credential_of(site).token != leaked.token and read_keys(first)[0] != key
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_an_export_from_a_backup_replaces_no_later_secrets(site, come_back, tmp_path, is_copied):
+    assert command(site.first, "app", "renew", "alice", "b") == 0
+    site.export(B)
+    current = load_keyring(host := site.layout(B), "b").token_digests
+    site.etcd.kill()
+    come_back()
+    target = tmp_path / "out" if is_copied else host.directory
+    if command(site.first, "export", B, target) == 0 and is_copied:
+        shutil.copytree(target, host.directory, dirs_exist_ok=True)
+    assert load_keyring(host, "b").token_digests == current
+
+
+def test_etcd_vouches_for_a_copy_that_lacks_nothing(site, come_back, tmp_path):
+    come_back()
+    assert command(site.first, "export", B, tmp_path / "out") == 0
+    site.etcd.kill()
+    assert command(site.first, "export", B, tmp_path / "again") == 0

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files, incarnations, publishing, upkeep
+from entlink.runtime.config import files, incarnations, originals, publishing, upkeep
 from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import Keyring, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
@@ -44,6 +44,7 @@ def _export(
     layout: Layout, hosts: Set[str] | None, folder_of: Callable[[str], Path]
 ) -> tuple[Network, list[Path]]:
     with files.locked(layout.directory):
+        may_be_outdated = originals.may_be_outdated(layout)
         network, data, own = load_network(layout), None, None
         if is_settled(layout):
             own = {n for n, at in network.parts.items() if hosts is None or hosts & {*at.hosts}}
@@ -62,6 +63,10 @@ def _export(
         parts = {host: held.get(host, []) for host in directories}
         for host, directory in directories.items():
             _check_is_not_behind(layout, network, parts[host], Layout(directory))
+            if may_be_outdated and parts[host]:
+                _check_is_in_use(layout, network, Layout(directory))
+        if not may_be_outdated:
+            originals.note_current(layout)
         exported = [part for some in parts.values() for part in some]
         incarnations.note_export(layout, network, exported)
         files.remove(map(layout.first_start, network.nodes.keys() & exported))
@@ -116,6 +121,18 @@ def _check_is_not_behind(
             f"{first_of(later, _MAX_NAMED)} than this folder, which may be from a backup. "
             "Copy secrets/PART.json and credentials/PART/ here from there"
             + (", and start etcd if it is down" if network.takeover else "")
+        )
+
+
+def _check_is_in_use(layout: Layout, network: Network, target: Layout) -> None:
+    """Only the folder from which a host runs shows what an export would replace."""
+    if not exists(target.run):
+        raise NetworkError(
+            f"nothing was exported, as {layout.directory} is a copy. If it is from a backup, the "
+            "hosts may have later secrets, which this export would replace. "
+            + ("Start etcd, which knows that. Or copy" if network.takeover else "Copy")
+            + " secrets/PART.json and credentials/PART/ here from each host if any have changed "
+            f"since the backup, and then delete {layout.anchored_at}"
         )
 
 

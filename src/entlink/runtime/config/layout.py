@@ -61,6 +61,16 @@ class Layout:
         """In the first folder: where each part was when it was last exported or moved."""
         return self.directory / "whereabouts.json"
 
+    @property
+    def anchor(self) -> Path:
+        """An empty file of the first folder that never changes, so only a copy has a new time."""
+        return self.directory / "anchor"
+
+    @property
+    def anchored_at(self) -> Path:
+        """It has the time of the anchor, when this folder last knew that it had all secrets."""
+        return self.directory / "anchored-at"
+
     def successor(self, part: str) -> Path:
         """It exists once a process of that part has learnt that it has been replaced."""
         return self.directory / "replaced" / f"{part}.json"
