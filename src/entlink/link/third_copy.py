@@ -61,7 +61,7 @@ class ThirdCopy:
         self.lost_names = b""
         """The `name_digest` of each order with an ID of its own that only the stores may have."""
         self.has_lost_orders = False
-        """Whether a witness has shown that the disks lack admissions, however long ago."""
+        """Whether a witness or a catch-up has shown that orders are lost, however long ago."""
         self._replica, self._book = replica, replica.book
         self._milestones = milestones
         self._audience = audience
@@ -128,11 +128,7 @@ class ThirdCopy:
             return False
         replica, since = self._replica, now - self._audience.retention_ms * MS
         is_unheard = replica.lost_at > since and self._heard_at < replica.cold_at
-        return is_unheard or (self.has_lost_orders and self.may_repeat_unseen(now))
-
-    @property
-    def knows_of_loss(self) -> bool:
-        return self.has_lost_orders or self._replica.lost_at > -NEVER
+        return is_unheard or self.may_repeat_unseen(now)
 
     def needs_of_store(self, now: int) -> Reach:
         """A store that lacks these milestones was away, or has lost its records."""
@@ -267,7 +263,7 @@ class ThirdCopy:
     def _note_loss(self, now: int) -> None:
         """Admissions never come back, so the disks only note from when they have been missed."""
         lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
-        self.has_lost_orders = bool(lost)
+        self.has_lost_orders = bool(lost) or self._replica.lost_at > -NEVER
         if lost and (covered := self._book.covered).since_ms <= latest_ms(lost):
             # A snapshot of a whole machine has the note of a clean stop, which vouched for these.
             self._replica.save(replace(covered, since_ms=NEVER, cold_ms=NEVER))

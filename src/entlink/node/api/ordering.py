@@ -97,7 +97,7 @@ class Ordering:
         elif is_made_up and not _may_make_up(connection, request):
             refuse_id(link, connection, ticket, now)
         elif (unchecked and request.unique_id) or (
-            not is_made_up and end.third_copy.awaits_lost_names(now)
+            may_be_lost and end.third_copy.awaits_lost_names(now)
         ):
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):
