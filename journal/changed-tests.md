@@ -670,3 +670,7 @@ A link that knows of lost orders now refuses applications' own IDs until a store
 
 - `test_the_orders_that_two_disks_took_with_them_are_named` and `test_a_bill_shows_that_both_disks_were_lost` give their revived recorder 0.5 s to dial before they order again. They demand the same bills.
 - `test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders` demanded that another own ID be admitted while the store was away, which was the bug. It now demands both of its answers with an emptied store, and a new test covers the absent one.
+
+## Bills and exports with a witness
+
+The first two tests of tests/virtual/test_open_bills.py now fail only if the station restarts too. Their former expected failures are their controls. Their former controls, in which the store was a witness, are in test_usage.py and test_usage_proofs.py. The expected failure of an export from a backup has moved to test_restored_folder.py, unchanged but for its mark.
