@@ -49,7 +49,8 @@ def test_it_finds_a_span_that_covers_what_a_restored_store_can_no_longer_get(mon
 
 
 def test_it_finds_a_span_that_goes_on_over_two_old_disks(monkeypatch):
-    monkeypatch.setattr(CatchUp, "_review_coverage", lambda *_: None)
+    for guard in CatchUp, third_copy.ThirdCopy:
+        monkeypatch.setattr(guard, "_review_coverage", lambda *_: None)
     assert finds("turmoil", "unnamed_gap", "wrong_usage")
 
 

@@ -244,6 +244,23 @@ def test_a_repeated_id_makes_no_order_while_no_store_answers(requester, receiver
     assert len(bill(cluster).orders) == 3
 
 
+@pytest.mark.parametrize("store", ["sound", "emptied", "never had the link"])
+def test_own_ids_wait_for_an_absent_twin_only_if_the_other_store_is_shown_to_be_behind(store):
+    cluster = recorded_cluster(stores=2, seed=1)
+    if store != "never had the link":
+        finished_after_a_copy(cluster)
+    for recorder in cluster.recorders:
+        recorder.kill()
+    restart(cluster, dict.fromkeys("ab"))
+    if store != "sound":
+        cluster.recorders[0].replace_store()
+    cluster.recorders[0].revive()
+    cluster.run(2)
+    order = cluster.app("a").order("b", key(20), id="new")
+    cluster.run(1)
+    assert bool(order.declined) is (store == "emptied")
+
+
 def test_a_refused_repeat_does_not_hide_the_lost_order_from_a_look_up():
     cluster = lost_while_the_store_is_away()
     repeat = cluster.app("a").order("b", key(20), id="mine")

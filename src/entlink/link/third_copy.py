@@ -73,6 +73,7 @@ class ThirdCopy:
         self._answered_at = (
             self._heard_at
         ) = -NEVER  # by every store, and by one that knows the past
+        self._spoken_at = -NEVER  # by any
         self._checked: Reach = {}  # A store that has these has no more news of what is open.
         self._revived: set[int] = set()  # The peer may show that one has expired.
         self._windows_due = NEVER  # when they end, as their news is lost
@@ -126,9 +127,10 @@ class ThirdCopy:
         """
         if self._is_answered:
             return False
-        replica, since = self._replica, now - self._audience.retention_ms * MS
-        is_unheard = replica.lost_at > since and self._heard_at < replica.cold_at
-        return is_unheard or self.may_repeat_unseen(now)
+        if self._spoken_at >= self._replica.cold_at:  # Its twin may be gone for good.
+            return bool(beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS))
+        since = now - self._audience.retention_ms * MS
+        return self._replica.lost_at > since or bool(self.lost_admissions(now))
 
     def needs_of_store(self, now: int) -> Reach:
         """A store that lacks these milestones was away, or has lost its records."""
@@ -196,6 +198,7 @@ class ThirdCopy:
         elif is_serving:
             self._milestones.store_says(copies.reach)
             self._checked = joined(self._checked, copies.reach)
+            self._spoken_at = now
             self._heard_at = now if self._has_past(copies.reach) else self._heard_at
             if is_last:
                 self._answered_at = now
@@ -264,9 +267,7 @@ class ThirdCopy:
         """Admissions never come back, so the disks only note from when they have been missed."""
         lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
         self.has_lost_orders = bool(lost) or self._replica.lost_at > -NEVER
-        if lost and (covered := self._book.covered).since_ms <= latest_ms(lost):
-            # A snapshot of a whole machine has the note of a clean stop, which vouched for these.
-            self._replica.save(replace(covered, since_ms=NEVER, cold_ms=NEVER))
+        self._review_coverage(latest_ms(lost))
         if new := {
             (int(Topic.LOSSES), lineage): max(self._time_ms(now), ms)
             for (_, lineage), ms in lost.items()
@@ -274,6 +275,11 @@ class ThirdCopy:
         }:
             _log.warning("%s: both disks lack orders that they once had", self._book.link)
             self._milestones.publish(new)
+
+    def _review_coverage(self, lost_ms: int) -> None:
+        """A snapshot of a whole machine has the note of a clean stop, and so vouches wrongly."""
+        if lost_ms and (covered := self._book.covered).since_ms <= lost_ms:
+            self._replica.save(replace(covered, since_ms=NEVER, cold_ms=NEVER))
 
 
 def _may_lack(record: Record, lost_ms: int) -> bool:
