@@ -674,3 +674,5 @@ A link that knows of lost orders now refuses applications' own IDs until a store
 ## Bills and exports with a witness
 
 The first two tests of tests/virtual/test_open_bills.py now fail only if the station restarts too. Their former expected failures are their controls. Their former controls, in which the store was a witness, are in test_usage.py and test_usage_proofs.py. The expected failure of an export from a backup has moved to test_restored_folder.py, unchanged but for its mark.
+
+`test_it_finds_a_span_that_goes_on_over_two_old_disks` now also turns off the station's word on coverage, which mended its planted fault.

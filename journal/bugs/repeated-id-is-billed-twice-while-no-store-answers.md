@@ -7,7 +7,9 @@ A look-up of a lost order also said `unknown` once a repeat had been refused, fo
 
 **Cause.** The [proof that nothing could be done](../milestones.md#what-cannot-be-mended) assumed that an order which may not wait must be admitted. It can be refused, as one with `unique_id` already was. The look-up took a remembered refusal for the whole answer, and `answer_repeat` wrote its refusals by hand.
 
-**Fix.** A link that knows of lost orders refuses an order with an application's own ID as `catching_up`, until a store that has those orders has named them, or every store has answered. It knows from the station, or because both disks were restored or moved. After such a loss a look-up asks the stores even if it has a refusal. All refusals of an ID go through one function, which counts them.
+**Fix.** A link that knows of lost orders refuses an order with an application's own ID as `catching_up`, until a store has answered. If the station shows that store to lack the orders, it waits for the others too. It knows from the station, or because both disks were restored or moved. After such a loss a look-up asks the stores even if it has a refusal. All refusals of an ID go through one function, which counts them.
+
+**A wrong guess.** At first it waited for a store that knew the link's past. The seed search found a link that was moved 85 ms after its founding while one store was away, and refused own IDs for as long.
 
 **Cost.** Availability: while the stores are away after such a loss, for at most the retention time, that link serves only orders whose IDs the library makes up. With running recorders that lasts until they have dialled, which is 2 s at most. An order with an ID of its own costs one more comparison.
 

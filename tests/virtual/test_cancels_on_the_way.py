@@ -7,6 +7,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
+from tests.support.answers import answered, started
 from tests.support.virtual import audited, key
 from tests.support.windows import DAY_S, HOUR_S, Desk, network, other
 from tests.virtual.test_waiting import finish
@@ -182,3 +183,41 @@ def test_a_node_that_may_have_been_replaced_says_nothing_about_windows(node):
     assert app.ask(wire.CancelWindow, peer=peer, window=f"{node}/app/new").code == "busy"
     cluster.run(1)
     assert desk.reserve().windows
+
+
+@pytest.mark.parametrize("logs_a_cancel", [False, True])
+def test_an_order_runs_on_when_its_node_moves_back(logs_a_cancel):
+    cluster = started()
+    holder, order = cluster.app("a"), answered(cluster, key(20_000, 3_600_000))
+    cluster.run(1)
+    cluster.inject("cut", "a:b", for_s=1)
+    cluster.run(0.001)
+    if logs_a_cancel:
+        holder.cancel(order)
+    cluster.run(0.3)
+    holder.kill()
+    cluster.nodes["a"].kill()
+    take_over(cluster, "a")
+    holder.revive()
+    cluster.run(2)
+    states = [cluster.operator("b").ask(wire.LookUp, order=order.name).state]
+    take_over(cluster, "a", back=True)
+    states.append(cluster.operator("b").ask(wire.LookUp, order=order.name).state)
+    assert states == ["running", "running"]
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_backup_keeps_a_cancel_if_the_link_has_not_served_since(node):
+    cluster = started()
+    holder = cluster.app(node)
+    order = holder.order(other(node), key(20_000, 3_600_000))
+    cluster.run(1)
+    cluster.inject("cut", "a:b", for_s=3)
+    cluster.run(0.001)
+    holder.cancel(order)
+    cluster.run(1)
+    holder.kill()
+    cluster.nodes[node].is_restored = True
+    cluster.inject("kill", node, for_s=0.1)
+    cluster.run(4)
+    assert cluster.nodes[other(node)].node.links.to(node).end.book.find(order.name).record.ended

@@ -197,6 +197,9 @@ class CatchUp:
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
             self.left.names = set(book.open)
+        elif self.cold and self._mine.is_restored and not theirs.restarted:
+            if marks.epoch > book.epoch:
+                self.left.drop_cancels()
         elif not self.cold and marks.epoch > book.epoch:
             # Save the peer's epoch now, or its old disk could look newer in a later catch-up.
             self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))

@@ -6,6 +6,8 @@ so this disk brings it back as a backup would, unless it has expired there.
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from entlink.link.history import rules
 from entlink.link.history.book import Book
 from entlink.link.history.entries import Entry, SavedOutcomes
@@ -45,6 +47,20 @@ class LeftOrders:
             if is_reported_lost or mine.committed > merged.committed:
                 self.forgone.add(name)
         return [*outcomes] if merged is theirs else [OrderOpened(merged), *outcomes]
+
+    def drop_cancels(self) -> None:
+        """A running peer that has served without this disk has every cancel that was confirmed.
+
+        Any other was lost with this disk, and its order may have been resumed since.
+        """
+        for name, order in list(self._book.open.items()):
+            if (record := order.record).notes.cancelled:
+                outcomes = list(order.outcomes.values())
+                uncancelled = replace(record, notes=replace(record.notes, cancelled=False))
+                self._save(Forgotten(name))
+                self._save(OrderOpened(uncancelled))
+                for saved in outcomes:
+                    self._save(saved)
 
     def finish(self) -> None:
         """Keep the orders that the peer lacked. The peer will say which of them have expired."""
