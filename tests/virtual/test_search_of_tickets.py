@@ -46,8 +46,8 @@ def test_it_finds_orders_that_are_acknowledged_from_memory_with_no_book(monkeypa
             facts.here = facts.there = facts.count
         return usual(replica)
 
-    def append_lazily(replica, fact, facts):
-        return watch(replica, fact, facts) and type(fact).__name__ == "Epoch"
+    def append_lazily(replica, fact, *rest):
+        return watch(replica, fact, *rest) and type(fact).__name__ == "Epoch"
 
     usual, watch = Replica.next_safe, Replica._watch
     monkeypatch.setattr(Replica, "next_safe", next_safe)
