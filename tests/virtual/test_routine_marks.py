@@ -5,8 +5,8 @@ import pytest
 from entlink.lab.virtual.cost import cost_of
 from entlink.model.milestones import Topic, beyond, latest_ms, of_topic
 from tests.support.bills import fulfil, recorded_cluster
-from tests.support.disks import acknowledged, copy_disks, restart
-from tests.support.virtual import ONE_PAIR, key, run_to_end
+from tests.support.disks import copy_disks, restart
+from tests.support.virtual import ONE_PAIR
 from tests.virtual.test_archive_copy import end_of
 from tests.virtual.test_third_copy import states
 
@@ -80,37 +80,3 @@ def test_an_emptied_store_cannot_rule_out_an_order_of_which_the_station_has_just
     emptied.revive()
     cluster.run(3)
     assert states(cluster, cluster.operator("a"), orders) == {"catching_up"}
-
-
-def test_a_busy_node_sends_fulfilments_together_and_a_cancel_at_once():
-    cluster, batches, decided = recorded_cluster(seed=1), [], set()
-
-    def watch(_, batch):
-        batches.append(batch)
-        decided.update(r.ticket.name for _, r in batch.open + batch.finished if r.verdict)
-
-    cluster.run(3)
-    cluster.recorders[0].watch = watch
-    for _ in range(100):
-        assert run_to_end(cluster, cluster.app("a").order("b", key(10))) == ["fulfilled"]
-        cluster.run(0.03)
-    assert len(batches) <= 60
-
-    cluster.app("a").cancel(order := acknowledged(cluster, "a", "b", key(3000)))
-    run_to_end(cluster, order)
-    cluster.run(0.01)
-    assert order.name in decided
-
-
-@pytest.mark.parametrize("after_s", [0, 0.1, 0.3, 0.6])
-def test_a_store_has_a_fulfilment_within_half_a_second(after_s):
-    cluster, names = recorded_cluster(seed=1), set()
-    cluster.run(5)
-    cluster.recorders[0].watch = lambda _, batch: names.update(
-        record.ticket.name for _, record in batch.open + batch.finished if record.verdict
-    )
-    run_to_end(cluster, cluster.app("a").order("b", key(10)))
-    cluster.run(after_s)
-    run_to_end(cluster, order := cluster.app("a").order("b", key(10)))
-    cluster.run(0.51)
-    assert order.name in names

@@ -32,8 +32,6 @@ from entlink.wire.records import Counts, Record
 from entlink.wire.usage import HOUR_MS
 
 IDLE_MARK_NS = 60 * SECOND
-FULFILMENTS_APART_NS = SECOND // 2
-"""Plain fulfilments are many, so they wait until this long after the node's last batch."""
 _MAX_UNSAFE = 8
 _PASSAGE_MS = 1000
 """The lead's time has surely once reached the follower within this."""
@@ -58,8 +56,6 @@ class Audience:
     """Whether every store is connected, and has been sent the whole archive."""
     wake_at: int = NEVER
     """When to send them more."""
-    sent_at: int = 0
-    """When they were last sent a batch."""
     totals_at: int = 0
     """When the refusals were last saved for them."""
     retention_ms: int = 0
@@ -95,7 +91,6 @@ class _Copies:
     records: dict[LinkOrder, bytes]
     mark: Mark | None = None
     """With a mark, they are all of the open orders."""
-    is_urgent: bool = False
 
 
 class Coverage:
@@ -358,9 +353,9 @@ class Coverage:
     # Copying
 
     def review(self, order: LinkOrder, now: int) -> None:
-        """Old disks could undo its verdict, losses and seats, so those wait for no mark.
+        """Old disks could undo its verdict, losses and seats, so those go at once.
 
-        An order that was fulfilled within a deadline of 1 s does, like a stored one.
+        An order that was fulfilled within a deadline of 1 s can wait, as a stored one does.
         """
         record, notes = order.record, order.record.notes
         if record.ticket.terms.deadline_ns <= SECOND and not order.standing and _is_whole(record):
@@ -380,7 +375,6 @@ class Coverage:
                 self.unsafe.append(_Copies((0, 0), {}))
             copies = self.unsafe[-1]
             copies.facts, copies.records[order] = self._replica.facts, _encode(record)
-            copies.is_urgent |= not _is_whole(record)
             self.take_safe()
         self._milestones.follow_outcome(record, now, can_wait=_is_whole(record))
 
@@ -396,9 +390,8 @@ class Coverage:
             else:
                 return
             self.unsafe.popleft()
-            if (audience := self._audience).is_present and (mark is None or mark.is_urgent):
-                at = 0 if mark or copies.is_urgent else audience.sent_at + FULFILMENTS_APART_NS
-                audience.wake_at = min(audience.wake_at, at)
+            if self._audience.is_present and (mark is None or mark.is_urgent):
+                self._audience.wake_at = 0
 
 
 def _is_whole(record: Record) -> bool:

@@ -366,7 +366,6 @@ class Recording:
             if (shipment := caller.shipment) and shipment.has_room:
                 if batch := shipment.next_batch(ends, now):
                     self._send(caller, batch)
-                    self._host.audience.sent_at = now
                 wake_at = min(wake_at, shipment.due_at(now))
                 if shipment.is_done:
                     done.add(caller.store)
