@@ -119,10 +119,13 @@ class Milestones:
 
     def is_safe(self, milestone: Milestone, now: int) -> None:
         if not self._replica.is_alone:
+            follows_news = (Topic.ADMISSIONS, self._book.lineage) in self.safe  # unlike the first
             self.safe = joined(self.safe, milestone.reach)
             if self._book.leads and self._station.session:
-                pace = Pace.URGENT if milestone.is_urgent else Pace.TWICE
-                self._station.send(Reached(milestone.reach), pace)
+                pace = Pace.TWICE if follows_news else Pace.LATER
+                self._station.send(
+                    Reached(milestone.reach), Pace.URGENT if milestone.is_urgent else pace
+                )
             if self._book.leads and of_topic(milestone.reach, Topic.ADMISSIONS):
                 self._await_recording(now)
 
