@@ -37,6 +37,16 @@ The stores get the milestone with the next routine shipment. The station hears t
 
 The change uncovered [a wrong answer](bugs/emptied-store-rules-out-a-recent-order.md), which a test had passed by luck.
 
+## Sending fulfilments together
+
+Each plain fulfilment of a measured order goes to both stores at once, from both ends. In the commit "Try sending a busy node's plain fulfilments together", it waited until 0.5 s after the node's last batch.
+On `tidewater --load 40 --scale 0.5`, the turns that ship fell from 0.18 to 0.12 for each order, and from 0.9 to 0.7% of the nodes' time. The recorders took 0.29 and 0.30 cores. That is not worth half a second in which old disks could undo a verdict, so it stayed out.
+
+## The stores keep up
+
+`benchmarks.bills` ran 40 s of `exchange --load 2` on 16 CPUs and a real disk. It billed 1,640 orders a second, for 0.39 cores of both recorders. Both bills were whole 4.2 s after the end, and no figure was wrong.
+Emptied stores caught up at 7,241 orders a second, or 4.4 times as fast. A hub on 32 cores can fulfil about 3,300, of which that would be **only 2.2 times**. A recorder needs about 120 µs for an order, and three times would need 100.
+
 ## Memory
 
 A node has about 12 MB of its own, of which 9 MB are its parent's pages in which at most 16 words differ. By the objects on them, 3.1 MB are code, 2.8 strings, 1.7 classes, 1.5 tuples and 1.2 functions.
