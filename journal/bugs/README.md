@@ -1214,6 +1214,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A short bill was `complete`, although the station knew of the loss](station-knew-that-a-complete-bill-was-short.md)
 - [A first folder from a backup exported old secrets to a new folder](copied-first-folder-exports-old-secrets.md)
 - [An unconfirmed cancel came back with an old disk](unconfirmed-cancel-returns-with-an-old-disk.md)
+- [A repeated `entlink reserve --id` exited with 1](repeated-reserve-exits-1.md)
 - [A new network doubted IDs that were never used](new-network-doubts-unused-ids.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)

@@ -1,7 +1,5 @@
 """Commands and pages that give a wrong answer, on real processes. Each is a known issue."""
 
-from datetime import UTC, datetime
-
 import pytest
 
 import entlink
@@ -23,13 +21,6 @@ def be_refused(cluster, peer, **options):
         pytest.raises(entlink.Refused),
     ):
         alice.create_keep(peer, "bob", **TERMS | options)
-
-
-@fails_if("starts_now", "the repeat takes a new start from the clock")
-def test_the_command_that_reserves_can_be_repeated(cluster, starts_now):
-    words = ["reserve", "--as", "a/alice", "b", "--pairs-per-s", "5", "--for", "1h", "--id", "w"]
-    words += [] if starts_now else ["--start", datetime.now(UTC).isoformat()]
-    assert [run(cluster, *words) for _ in range(2)] == [0, 0]
 
 
 @fails_if("has_an_id", "the library only asks whether the receiver accepts, and places no order")

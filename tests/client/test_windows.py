@@ -201,3 +201,11 @@ def test_a_window_of_a_link_that_left_with_both_its_nodes_is_listed_as_ended():
     live, over = (model.Window("a/x/w", 1, 0, 0, now_ms + ms, removals=1) for ms in (10**6, -1))
     assert _after_removals(live, 2).ended == "no_such_link"
     assert (_after_removals(live, 1), _after_removals(over, 2)) == (live, over)
+
+
+@pytest.mark.parametrize("starts_now", [False, True])
+def test_the_command_that_reserves_can_be_repeated(cluster, starts_now):
+    words = ["reserve", "-d", str(cluster.layout.directory), "--as", "a/alice", "b", "--id", "w"]
+    words += [] if starts_now else ["--start", datetime.now(UTC).isoformat()]
+    asked = [[*words, "--pairs-per-s", rate, "--for", "1h"] for rate in ("5", "5", "6")]
+    assert [main(each) for each in asked] == [0, 0, 1]

@@ -21,8 +21,9 @@ from entlink.cli.errors import CommandError
 from entlink.cli.numbers import plain
 from entlink.cli.printer import Printer
 from entlink.cli.times import read_time
+from entlink.client.blocking import Client
 from entlink.client.calls.windows import Window
-from entlink.client.errors import Refused
+from entlink.client.errors import InvalidRequest, Refused
 from entlink.model.orders import Quote, Reason
 from entlink.monitor.columns import columns
 from entlink.monitor.forms import as_text, moment
@@ -53,7 +54,7 @@ def run(args: argparse.Namespace) -> int:
             call = client.cancel_window if args.cancel else client.windows
             show(found := call(args.id, peer=args.peer), is_json=args.json)
             return int(bool(args.id) and not found)
-        start = args.start or datetime.now(UTC)
+        start = args.start or _earlier_start(client, args) or datetime.now(UTC)
         end = start + timedelta(seconds=min(args.length_s, 1e9))
         terms = {"pairs_per_s": args.pairs_per_s, "qubits": args.qubits, "id": args.id}
         try:
@@ -65,6 +66,15 @@ def run(args: argparse.Namespace) -> int:
             return 1
     show([window], is_json=args.json)
     return int(bool(window.ended))
+
+
+def _earlier_start(client: Client, args: argparse.Namespace) -> datetime | None:
+    """A repeat that names no start means that of the window which it has made, if that is on."""
+    now, found = datetime.now(UTC), list[Window]()
+    with suppress(InvalidRequest):  # `reserve` says what is wrong.
+        found = client.windows(args.id, peer=args.peer) if args.id else []
+    starts = (each.start for each in found if not each.ended and each.start <= now < each.end)
+    return next(starts, None)
 
 
 def show(windows: Sequence[Window], *, is_json: bool, is_csv: bool = False) -> None:
