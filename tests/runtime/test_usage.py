@@ -20,6 +20,7 @@ from entlink.wire.queries import ListOrders, OrdersAnswer
 from tests.runtime.test_revocation import move
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.traffic import assert_serves
 
 
@@ -75,10 +76,31 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
             await_link(layout, node, peer)
             assert_billed(layout, capsys, f"{node}:{peer}", count)
     assert command(layout, "remove", "a") == command(layout, "reload") == 0
+    assert_billed(layout, capsys, "a:b", len(steps), nodes="b")  # So b has saved the removal.
     cluster.kill_and_restart("b")
     assert_billed(layout, capsys, "a:b", len(steps), nodes="b")
     assert [link["state"] for link in usage(layout, capsys)["links"]] == ["complete"] * 2
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
+
+
+@fails_if("misses_it", "an end vouches for a removed link only if it has saved the removal")
+def test_a_removed_link_s_bill_is_settled_though_its_last_end_is_killed(make_cluster, misses_it):
+    cluster = make_cluster(CHAIN)
+    layout, supervisor = cluster.layout, cluster.supervisor
+
+    def is_settled():
+        return command(layout, "usage", "--link", "a:b") in (0, 3)  # complete or presumed
+
+    assert_serves(layout)
+    assert command(layout, "remove", "a") == 0
+    if misses_it:
+        supervisor.kill("b")
+    time.sleep(1)  # Spans are dated to the second.
+    supervisor.reload()
+    if not misses_it:
+        eventually(is_settled)
+    cluster.kill_and_restart("b")
+    eventually(is_settled)
 
 
 def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, capsys):
