@@ -176,6 +176,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The independent check of 0.4.0](checks-of-0.4.0.md)
 - [The independent check of 0.6.0](checks-of-0.6.0.md)
 - [The suite's time, and two cores](suite-time.md)
+- [Tests that failed by luck](tests-that-fail-by-luck.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
 - [What the search finds once a fix is taken out](reach-of-the-search.md)
 - [Restoring the tests that gave way before 0.4.0](checks-restored.md)

@@ -676,3 +676,12 @@ A link that knows of lost orders now refuses applications' own IDs until a store
 The first two tests of tests/virtual/test_open_bills.py now fail only if the station restarts too. Their former expected failures are their controls. Their former controls, in which the store was a witness, are in test_usage.py and test_usage_proofs.py. The expected failure of an export from a backup has moved to test_restored_folder.py, unchanged but for its mark.
 
 `test_it_finds_a_span_that_goes_on_over_two_old_disks` now also turns off the station's word on coverage, which mended its planted fault.
+
+## Tests that failed by luck
+
+[The causes](tests-that-fail-by-luck.md) have their own entry. These changes have had no second reader.
+
+- `await_link` also waits while a link is `noisy` for want of test pairs. It fails if they show noise. It replaces the copy in test_moves.py, which waited out any noise, and a wait in `test_neighbours_that_were_lost_together_return_to_their_disks`.
+- `test_usage_outlives_kills_lost_disks_restores_workers_and_removals` demands the removed link's bill before its last kill as well as after. A kill before the removal is saved is now an expected failure.
+- `node-memory-rises.py` passes only if six nodes are level for four minutes, where two had to be for one.
+- `test_every_port_follows_the_base_port` takes the first free base, and not a random one.

@@ -864,6 +864,7 @@ Starting and stopping, signals, name servers and limits of the system.
 - [One failed fork ended every part](failed-fork-ends-network.md)
 - [An inherited SIGCHLD setting ended every part](ignored-sigchld-ends-network.md)
 - [Open: a node's memory rises in the soak](node-memory-rises.md)
+- [Two networks on one machine could get the same port](moved-part-meets-anothers-port.md)
 - [`start` refused a node whose disk's folder was gone](lost-disk-folder-blocks-start.md)
 - [A name that did not resolve kept its neighbours from starting](lost-name-stops-neighbours.md)
 - [A backup stopped a whole hub while one worker was paused](paused-worker-freezes-backup.md)
@@ -1228,5 +1229,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A move from a backup brought a revoked token back](move-left-revocations-behind.md)
 - [A revocation without etcd named only the tokens that its folder knew](revocation-named-only-known-tokens.md)
 - [Removed nodes ran on, and took a revoked token](removed-nodes-ran-on-unnoticed.md)
+- [Open: a removed link's bill can stay unverified](removed-link-stays-unverified.md)
 - [A restore gave up a damaged store's sound rows](restore-gave-up-sound-rows.md)
 - [An emptied store ruled out an order that the station knew to be lost](emptied-store-rules-out-a-recent-order.md)

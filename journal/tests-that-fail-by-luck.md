@@ -1,0 +1,43 @@
+# Tests that failed by luck
+
+CI had refused three of five submissions for one or two of 13,000 tests.
+
+## A sound link that said `link_noisy`
+
+`test_a_link_waits_for_its_disk_through_a_second_take_over` had an order refused just after a node came back. We suspected a false alarm of the test pairs, but the answer was true.
+The station had moved and both ends had restarted, so nobody knew the age of the link's tests. It then [vouches for nothing](bugs/reboot-leaves-link-noisy.md) until it has new ones, which took 10 to 40 ms here.
+The helper `await_link` took `noisy` for ready. One test and a copy of the helper had each been mended alone.
+
+There is now one helper. It waits while the link is untested, and fails at once if test pairs show noise. On a link of 220 pairs a second, the test failed 3 of 3 times before, and passed 3 of 3 after.
+
+## The runs
+
+Each had 12 workers on 16 CPUs, with a load of 35 to 130, and its folders in memory. A preloaded library injected the stalls.
+
+| Tests | Injected | Failures |
+|---|---|---|
+| 1,918, in the files that changed since 0.6.0 | nothing | The one above, before its fix. |
+| 5,096, in all folders that use real processes | nothing | One, from a stray SIGHUP that the shell's end caused. |
+| 1,554 that start a process, thread or socket | Syncs take 1 ms. Every 3 s the disk stalls for up to 300 ms, and each process for up to 100. | None. |
+| 1,427 of those | The same disk. Recorders stall for up to 1 s in every 1.5, and nodes and stations for up to 60 ms in every 500. | Three, below. |
+| 4 of `node-memory-rises.py` | nothing | One passed, which fails CI. |
+
+Stalling the service and sparing the test found more than stalling both.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_usage_outlives_kills_lost_disks_restores_workers_and_removals` | It killed a node right after a removal, and met [an open bug](bugs/removed-link-stays-unverified.md). | It first waits for the link's bill. The bug has an expected failure of its own. |
+| `node-memory-rises.py` | Its two nodes gained -12 to 440 kB in a minute, so both could be level. | It has six nodes, which must stay level for four minutes. In five runs, all 30 gained 8 kB or more in the first. |
+| `test_a_late_answer_to_an_earlier_question_proves_nothing` | It gives the store 1 s to answer, and the recorder stood still for up to that long. | None. |
+| `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node` | Nodes that stall so much refuse its 20,000 stored pairs. | None. |
+
+## What reading found
+
+- A part that moved could [meet another test's port](bugs/moved-part-meets-anothers-port.md).
+- `test_every_port_follows_the_base_port` would fail if its random base was among the last ports, about once in 1,000 runs. It now starts from the first.
+- The one Hypothesis test is derandomised, and no test draws from the unseeded `random` module.
+- Counts of bytecodes depend on the caches that earlier tests have filled, but by 0.2% at most in the budgets. The tests that count pass with empty caches too.
+
+## What is left
+
+The drills, the long runs and the newest Python were not repeated. Four runs say little of a test that fails once in a hundred.
