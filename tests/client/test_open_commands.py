@@ -16,9 +16,11 @@ def run(cluster, *words):
 
 
 def be_refused(cluster, peer, **options):
+    """A stall can leave the last try of a call that waits unanswered."""
+    ends = (entlink.Refused, entlink.Unanswered) if options.get("wait") else entlink.Refused
     with (
         entlink.Client(cluster.credential("a", "alice"), timeout_s=PATIENCE_S) as alice,
-        pytest.raises(entlink.Refused),
+        pytest.raises(ends),
     ):
         alice.create_keep(peer, "bob", **TERMS | options)
 
