@@ -685,3 +685,5 @@ The first two tests of tests/virtual/test_open_bills.py now fail only if the sta
 - `test_usage_outlives_kills_lost_disks_restores_workers_and_removals` demands the removed link's bill before its last kill as well as after. A kill before the removal is saved is now an expected failure.
 - `node-memory-rises.py` passes only if six nodes are level for four minutes, where two had to be for one.
 - `test_every_port_follows_the_base_port` takes the first free base, and not a random one.
+- `test_a_call_that_waited_in_vain_is_listed_as_refused` lets its call end as `Unanswered` too.
+- Four tests of unused IDs wait until both stores have filled, and demand the same answers.

@@ -20,6 +20,7 @@ Each had 12 workers on 16 CPUs, with a load of 35 to 130, and its folders in mem
 | 5,096, in all folders that use real processes | nothing | One, from a stray SIGHUP that the shell's end caused. |
 | 1,554 that start a process, thread or socket | Syncs take 1 ms. Every 3 s the disk stalls for up to 300 ms, and each process for up to 100. | None. |
 | 1,427 of those | The same disk. Recorders stall for up to 1 s in every 1.5, and nodes and stations for up to 60 ms in every 500. | Three, below. |
+| 378: seven each of the newest tests and the expected failures on real processes | The same. | Three, in the last two rows below. |
 | 4 of `node-memory-rises.py` | nothing | One passed, which fails CI. |
 
 Stalling the service and sparing the test found more than stalling both.
@@ -30,6 +31,8 @@ Stalling the service and sparing the test found more than stalling both.
 | `node-memory-rises.py` | Its two nodes gained -12 to 440 kB in a minute, so both could be level. | It has six nodes, which must stay level for four minutes. In five runs, all 30 gained 8 kB or more in the first. |
 | `test_a_late_answer_to_an_earlier_question_proves_nothing` | It gives the store 1 s to answer, and the recorder stood still for up to that long. | None. |
 | `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node` | Nodes that stall so much refuse its 20,000 stored pairs. | None. |
+| `test_a_call_that_waited_in_vain_is_listed_as_refused` | A stall left the call's last try unanswered at its deadline. | The call may end so. The refusals must be listed as before. |
+| `test_a_cancel_by_its_id_ends_a_call_that_waits` | A new store that waits for its twin answers a look-up as busy, so the cancel raised `NodeBusy`, in 7 of 150 runs. | It and three like it first wait for both stores. The service is unchanged, though with no store at all it would have answered. |
 
 ## What reading found
 
