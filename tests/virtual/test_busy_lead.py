@@ -81,6 +81,15 @@ def test_orders_that_have_run_out_of_time_do_not_wait_behind_a_patient_one():
     assert refusals(orders_to(LEADS, MANY_PER_S, (PAIR, PAIR, PATIENT))) == {("overloaded", "cpu")}
 
 
+def test_a_flow_skips_the_line_again_once_it_has_paid_for_a_slow_step():
+    line, ticket = Line("b", Load(), ["a/other/1"]), Ticket("a/app/1", "app", PAIR, (), 1)
+    line.cpu_ns = lambda: 3 * MS
+    line.charge("a/app", 0, 5000 * MS)
+    assert line.must_wait("a/app", ticket, 5005 * MS)
+    line.is_taken = False
+    assert not line.must_wait("a/app", ticket, 5020 * MS)
+
+
 @EITHER_ROLE
 def test_a_burst_that_can_be_served_in_time_is_served(hub):
     cluster = slow_hub(hub)

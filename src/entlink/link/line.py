@@ -96,8 +96,10 @@ class Line(metaclass=Slotted):
             self._last_flow = flow
         is_own = flow.startswith(self._own_flows)
         wait_ns = self._load.order_came(ticket, is_own, now)
-        if wait_ns > 0 or is_taken or self.flows or self.unarmed or flow in self._allowances:
+        if wait_ns > 0 or is_taken or self.flows or self.unarmed:
             return True
+        if flow in self._allowances and self._ready_at(flow) > now - CREDIT_NS:
+            return True  # It has yet to pay for its slow steps, and may bring another.
         self._load.book(is_own, now)
         self._load.begin()
         return False
