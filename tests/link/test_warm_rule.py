@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 from entlink.link.hardware.grants import Grants
 from entlink.model.orders import Terms
-from entlink.model.slot import Recipe, Warmth
+from entlink.model.slot import Recipe, Slot, Warmth
 from entlink.model.time import MS, SECOND
 
 
@@ -14,7 +14,7 @@ def test_a_memory_that_is_warmed_for_another_life_drops_the_last_set_timer():
     recipe = Recipe(17 * SECOND, 200 * MS, 4 * MS, 3, 17 * SECOND, fresh_ns=0, keeps_warm=False)
     grants = Grants(hardware, Mock())
     grants.begin(Mock(), [])
-    grants.enqueue(order, Mock(recipe=recipe))
+    grants.enqueue(order, Slot(0, SECOND, recipe))
     assert hardware.device.send.call_args.args[0].set_timer.lone_cutoff_ns > 16 * SECOND
     grants.fence(order)
     grants.warm(Warmth(7 * MS))

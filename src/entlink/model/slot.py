@@ -104,3 +104,5 @@ class Slot(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A standing order, or a set that names its start, has its rank only during its turns."""
     lingers_ns: int = 0
     """If no grant follows, the devices go on storing for this long before they serve bookings."""
+    way_ns: int = 0
+    """Any herald takes about this long, so no order can use halves with less of their life left."""

@@ -11,7 +11,7 @@ from itertools import product
 
 from msgspec.structs import replace
 
-from entlink.model.delays import Delays
+from entlink.model.delays import Delay, Delays
 from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
 from entlink.model.reservation import Place, Reservation, pack
@@ -38,6 +38,8 @@ _HOLDS_AHEAD_NS = 4 * SECOND
 """Bookings are taken to be slowed by the mean of the held qubits over this long."""
 _SURE_SPREADS, _SURE_ROUNDS = 6, 4
 _MOST_LINGERING_NS = 10 * MS
+_BRIEF_LIFE_NS = 20 * MS
+"""A herald's way is too small a part of a longer life to matter."""
 _LEAST_LATE_NS = 5 * MS
 """A lost message can keep a set for so long."""
 _TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
@@ -289,7 +291,8 @@ class Schedule(ABC):
         if job.starts is not None:
             return count, Slot(entry.rank, expires, recipe, cadence=starts.cadence(entry))
         lingers_ns = self._lingers_ns(plan) if self.bookings.active and recipe.keeps_warm else 0
-        return count, Slot(entry.rank, expires, recipe, self.discards, None, lingers_ns)
+        way_ns = _way_ns(job.delays.herald) if recipe.life_ns < _BRIEF_LIFE_NS else 0
+        return count, Slot(entry.rank, expires, recipe, self.discards, None, lingers_ns, way_ns)
 
     def _lingers_ns(self, plan: Plan) -> int:
         """On a full link, a waiting order is likely to get in just as this one ends.
@@ -449,6 +452,11 @@ class Schedule(ABC):
                 return rhythm
             tried.append(rhythm)
         return min(tried, key=lambda rhythm: rhythm.risk)
+
+
+def _way_ns(herald: Delay) -> int:
+    """The part of the delay that does not vary, in whole milliseconds so that it seldom changes."""
+    return max(herald.usual_ns - 3 * herald.spread_ns, 0) // MS * MS
 
 
 def _for_orders(link: Calibration, *, is_noisy: bool) -> Calibration:

@@ -107,7 +107,7 @@ class Grants(metaclass=Slotted):
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.note_made(grant.position)
         terms = order.terms
-        self._set_timer = set_timer_for(terms, slot.recipe, self._hardware.calibration)
+        self._set_timer = set_timer_for(terms, slot, self._hardware.calibration)
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         if order.standing or terms.start_ms is not None:
             self._has_turns = True

@@ -5,7 +5,7 @@ from functools import lru_cache
 from entlink.hardware.device import SetTimer
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
-from entlink.model.slot import Recipe
+from entlink.model.slot import Slot
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 
 _LONGEST_TIMED_HOLD_NS = 20 * MS
@@ -14,7 +14,8 @@ _MOST_SUCCESSES_FORGONE = 0.25
 _FAST_PAIRS_PER_S, _BRIEF_HOLDS_IN_LIFE = 1000, 10
 _STEPS_OF_LIFE = 32
 _MOST_SHORTENING_NS = 2 * MS
-"""A lone half keeps the rest of its cut-off, since the next order may have a narrower margin."""
+"""Beyond the herald's way, a lone half keeps the rest of its cut-off. The next order may have a
+narrower margin."""
 _DRIFTED = 1 + 2 * MAX_DRIFT
 
 
@@ -50,11 +51,12 @@ def _filling_ns(link: Calibration, pairs: int) -> float:
     return sum(SECOND / link.emitter_rate / min(link.emitters, free) for free in frees)
 
 
-def set_timer_for(terms: Terms, recipe: Recipe, link: Calibration) -> SetTimer | None:
+def set_timer_for(terms: Terms, slot: Slot, link: Calibration) -> SetTimer | None:
     """It fires about when the station can bind, and frees the qubits of halves too old for a set.
 
     The margin is rounded, so that the rule seldom changes.
     """
+    recipe = slot.recipe
     life_ns, margin_ns = recipe.life_ns, recipe.margin_ns
     if not needs_set_timer(terms, life_ns, link):
         return None
@@ -62,6 +64,6 @@ def set_timer_for(terms: Terms, recipe: Recipe, link: Calibration) -> SetTimer |
     return SetTimer(
         terms.pairs if terms.together else 1,
         within_ns,
-        max(within_ns, recipe.cutoff_ns - _MOST_SHORTENING_NS),
+        max(within_ns, recipe.cutoff_ns - slot.way_ns - _MOST_SHORTENING_NS),
         life_ns + max(int(terms.hold_ns * _DRIFTED), recipe.grace_ns),
     )
