@@ -1,7 +1,7 @@
 """Stored orders whose time goes mostly to disks and messages, which are now and then slow."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import partial
 from random import Random
 
@@ -14,9 +14,11 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import IDEAL, USUAL, Span, Timing
 from entlink.link.lead.short_orders import Step
+from entlink.link.line import Line
 from entlink.model.delays import Delay
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
+from entlink.policy.admission import Admission
 from tests.support.virtual import link, run_to_end
 
 FAST = replace(link(qubits=40, success_prob=2e-3, decay_ms=517), km=1)
@@ -183,3 +185,42 @@ def test_a_constant_delay_leaves_brief_pairs_the_rest_of_their_life(delay_ms, de
     offer(cluster, {"app": pairs(2, 200)}, 2, 10)
     orders = offer(cluster, {"app": pairs(2, 200)}, 15, 10)["app"]
     assert served(orders) > 0.95 and chance_of_so_many_failures(orders) > 1e-4
+
+
+def count_calls(monkeypatch, owner, name):
+    calls, function = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *a, **k: calls.append(a) or function(*a, **k))
+    return calls
+
+
+@pytest.mark.parametrize("is_made_up", [False, True])
+def test_orders_that_are_too_short_are_seldom_judged_but_all_counted(is_made_up, monkeypatch):
+    cluster, orders = Cluster([FAST], timing=USUAL), []
+    asked, judged = (count_calls(monkeypatch, Admission, name) for name in ("admit", "judge"))
+    for pause_s in [0.005] * 600 + [0.25, 0.1]:
+        orders.append(cluster.app("a").order("b", pairs(1, 6), is_made_up=is_made_up))
+        cluster.run(pause_s)
+    assert all(order.declined.chance < 0.95 for order in orders)
+    assert orders[-1].declined.counter_offers
+    assert len(judged) < 100 and (len(asked) < 200 or not is_made_up)
+    (served_link,) = cluster.nodes["a"].node.links
+    counted = {cause: series.count for (*_, cause), series in served_link.tally.setbacks.items()}
+    assert counted == Counter(order.declined.cause for order in orders)
+
+
+def test_a_few_long_waits_to_be_armed_shut_out_no_short_orders(monkeypatch):
+    """A line times only its long waits, so they say nothing of how a usual opening varies."""
+    cluster = Cluster([FAST], timing=IDEAL)
+    monkeypatch.setattr(Line, "arming_ns", lambda *_: 4 * MS)
+    offer(cluster, {"app": pairs(1, 20)}, 2, per_s=50)
+    assert served(offer(cluster, {"app": pairs(1, 7)}, 2, per_s=50)["app"]) > 0.95
+
+
+@pytest.mark.parametrize(("delay_ms", "least_ms", "most_ms"), [(0, 4, 6), (2.5, 2, 3)])
+def test_a_half_that_no_herald_could_bring_in_time_frees_its_qubit(delay_ms, least_ms, most_ms):
+    """Its life is 6 ms."""
+    cluster = Cluster([link(success_prob=2e-4, decay_ms=51.7)], timing=IDEAL)
+    cluster.inject("delay", "*", 100, delay_ms)
+    assert served(offer(cluster, {"app": pairs(3, 500)}, 3, 5)["app"]) > 0.5
+    (served_link,) = cluster.nodes["a"].node.links
+    assert least_ms * MS < served_link.end.grants._rule.set_timer.lone_cutoff_ns < most_ms * MS

@@ -38,6 +38,7 @@ from entlink.policy.room import (
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
 from entlink.policy.shares import HOARDING, Flow, Shares, has_place
+from entlink.policy.slow_steps import FOR_SLOW_STEPS, SlowRefusal
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
 from entlink.policy.windows import Slice
@@ -105,7 +106,9 @@ class Admission(Schedule):
             if is_behind and now < wait.judge_at:
                 return None
             flow = lobby.waits.pop(job).flow
-        elif refusal := (shape := self._shapes.of(job, worth := worth_at(shares.load))).refusal:
+        elif (job.delays.opening.usual_ns and (refusal := self._refuse_again(job, now))) or (
+            refusal := (shape := self._shapes.of(job, worth := worth_at(shares.load))).refusal
+        ):
             return refusal
         else:
             is_kept = shape.worth == worth and shape.rate == self.rate
@@ -129,6 +132,14 @@ class Admission(Schedule):
         if judgement.cause is None:
             return self._take(job, flow, judgement, now)
         return self._refuse(job, flow, judgement, now)
+
+    def _refuse_again(self, job: Job, now: int) -> Quote | None:
+        flow = self._shares.flows.get(job.flow)
+        if not (flow and (last := flow.last_refusal) and now < last.until):
+            return None
+        if quote := last.repeat(job, explanations.slowest_step(job.delays), now):
+            self._note(job, flow.plan, now)
+        return quote
 
     def _is_free(self, job: Job, flow: Flow, now: int) -> bool:
         """Whether nothing but its chance can keep a plain job out, so no other rule need run."""
@@ -314,15 +325,16 @@ class Admission(Schedule):
             return Quote(judgement.chance)
         shares, chance, cause = self._shares, judgement.chance, judgement.cause
         refusal = partial(explanations.refusal, self, job, chance, cause, now)
-        rest_ns, last = shares.rest_ns(flow, now), flow.last_offers
+        rest_ns, last = shares.rest_ns(flow, now), flow.last_refusal
         rest_ns = max(rest_ns, shares.timed_rest_ns(job, flow, now))
-        is_repeated = last and last.terms == job.terms and now < last.until
-        if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.cause:
-            return replace(quote, counter_offers=last.offers)
+        is_repeated = last and last.has_offers_for(job, now)
+        if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.quote.cause:
+            return replace(quote, counter_offers=last.quote.counter_offers)
         if not shares.may_have_offers(flow, now):
             return refusal(None, rest_ns)
         quote = refusal(partial(self._chance_of, flow, now), rest_ns)
-        shares.offered(flow, job.terms, quote, now)
+        if quote.cause in FOR_SLOW_STEPS:
+            flow.last_refusal = SlowRefusal(job, quote, now)
         return quote
 
     def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:

@@ -183,10 +183,10 @@ def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Ca
     if waited_ns > max(clear_ns, MS):
         cause = Cause.QUEUE
     is_slow = software_ns > max(_MUCH * deadline_ns, (waited_ns + clear_ns) / 2)
-    return _slowest_step(delays) if is_slow and cause is not Cause.COLD else cause
+    return slowest_step(delays) if is_slow and cause is not Cause.COLD else cause
 
 
-def _slowest_step(delays: Delays) -> Cause:
+def slowest_step(delays: Delays) -> Cause:
     """On a full machine a sync waits for a CPU, like every other step, and does so three times."""
     if delays.sync.slow_ns > max(delays.queueing_ns, 2 * delays.hand_over_ns, SOUND_SYNC_NS):
         return Cause.DISK
@@ -222,7 +222,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
         if is_warm and would_do(schedule.rate, delays, is_warm, late=job.late_ns):
             return Cause.COLD
         was_held_up = job.late_ns > delays.sync.slow_ns
-        return _cpu_or_delay(delays) if was_held_up else _slowest_step(delays)
+        return _cpu_or_delay(delays) if was_held_up else slowest_step(delays)
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
         return schedule.slowed_by
     if schedule.link is not schedule.calibrated and would_do(
@@ -230,7 +230,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
     ):
         return Cause.NOISY
     no_disk = delays._replace(sync=Delay(), saving=Delay(), opening=Delay())
-    return _slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
+    return slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
 
 
 def _later(job: Job, clear_ns: float, trial: Trial, may_share: bool) -> tuple[CounterOffer, ...]:

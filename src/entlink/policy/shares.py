@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 from msgspec import Struct, field
 
-from entlink.model.orders import Cause, CounterOffer, Quote, Terms
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
@@ -22,6 +21,7 @@ from entlink.policy.denial import MEMORY_NS, Denial
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
+from entlink.policy.slow_steps import SlowRefusal
 
 _LASTING_NS = 4 * MEMORY_NS
 """Luck hardly moves what a flow asks of a full link over this long."""
@@ -54,15 +54,6 @@ def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) ->
     return len(taken) < places and own < places * reserve * (1 - reserve) / (len(taken) + 1)
 
 
-class Offers(NamedTuple):
-    """The counter-offers to these terms, which hold for a while if the cause stays the same."""
-
-    terms: Terms
-    cause: Cause
-    offers: tuple[CounterOffer, ...]
-    until: int
-
-
 class Flow(Struct, eq=False):
     """`asked` and `had` are parts of the link's time, for each unit of weight."""
 
@@ -89,7 +80,7 @@ class Flow(Struct, eq=False):
     denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
-    last_offers: Offers | None = None
+    last_refusal: SlowRefusal | None = None
 
     def interval_ns(self, now: int) -> int:
         """About how long it may be until the flow's next order."""
@@ -243,11 +234,6 @@ class Shares(metaclass=Slotted):
         if is_due := now >= max(flow.rests_until, flow.offers_at):
             flow.offers_at = now + _OFFERS_EVERY_NS
         return is_due
-
-    def offered(self, flow: Flow, terms: Terms, quote: Quote, now: int) -> None:
-        """Offers are dearest just when the nodes are slow, and then hardly depend on the queue."""
-        if (cause := quote.cause) and cause in (Cause.DELAY, Cause.CPU, Cause.DISK):
-            flow.last_offers = Offers(terms, cause, quote.counter_offers, now + _OFFERS_EVERY_NS)
 
     def rest_ns(self, flow: Flow, now: int) -> int:
         """For how much longer the flow must leave the link idle."""

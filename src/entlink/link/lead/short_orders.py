@@ -135,7 +135,7 @@ class ShortOrders:
         if own := self._closings.get(applications_of(ticket)):
             closing = own.figures(closing_ns, closing)
         return delays._replace(
-            opening=_delay(opening_ns, opening, max(sync.spread_ns, delays.queueing_ns) / 2),
+            opening=_delay(opening_ns, opening, sync.spread_ns / 2),
             closing=_delay(closing_ns, closing, max(herald.spread_ns, taking.spread_ns) / 2),
         )
 
