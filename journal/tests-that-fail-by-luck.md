@@ -32,7 +32,7 @@ Stalling the service and sparing the test found more than stalling both.
 | `test_a_late_answer_to_an_earlier_question_proves_nothing` | It gives the store 1 s to answer, and the recorder stood still for up to that long. | None. |
 | `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node` | Nodes that stall so much refuse its 20,000 stored pairs. | None. |
 | `test_a_call_that_waited_in_vain_is_listed_as_refused` | A stall left the call's last try unanswered at its deadline. | The call may end so. The refusals must be listed as before. |
-| `test_a_cancel_by_its_id_ends_a_call_that_waits` | A new store that waits for its twin answers a look-up as busy, so the cancel raised `NodeBusy`, in 7 of 150 runs. | It and three like it first wait for both stores. The service is unchanged, though with no store at all it would have answered. |
+| `test_a_cancel_by_its_id_ends_a_call_that_waits` | A new store that waits for its twin answers a look-up as busy, so the cancel raised `NodeBusy`, in 7 of 150 runs. | The test is unchanged. Such a store [now counts as away](bugs/new-network-doubts-unused-ids.md). |
 
 ## What reading found
 

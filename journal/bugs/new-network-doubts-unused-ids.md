@@ -12,6 +12,7 @@
 - An end that knows the link to be new tells its peer in every catch-up, so the knowledge outlives the restart of one end. It is on no disk, since an old disk would have it too.
 - Without that proof, a question waits up to 3 s for the stores that have yet to reach the process, in its first 30 s. Once all have said that they know no earlier history, the link is new.
 - Only milestones of an earlier history make a store a witness.
+- A store that is still filling from its twin counts as away. It had counted as busy, so a new store with a slow twin still caused the doubt, in 7 of 150 runs with stalled recorders.
 
 **Trial.** On real processes, one or both recorders were started 2 s late, or were frozen for 2 s, twice each. All 16 questions in the first folder had plain answers within 0.06 s. Without the notes, as on exported hosts, all 16 had plain answers within 2.3 s.
 

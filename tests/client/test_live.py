@@ -84,7 +84,6 @@ def test_a_caller_that_retries_a_standing_refusal_lets_its_other_tasks_run(clust
 
 
 def test_questions_refusals_and_caller_errors_are_told_apart(cluster, alice, bob):
-    cluster.wait_for_recorders()
     assert [(link.peer, link.calibration.qubits) for link in bob.links()] == [("a", 20), ("c", 20)]
     assert alice.quote("b", Terms("keep", 1, 0.9, 5000)).reason is None
     assert alice.look_up("nothing").state == "unknown"

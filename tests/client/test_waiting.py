@@ -130,7 +130,6 @@ def test_mistakes_are_named_before_any_wait(cluster, wrong):
 
 
 def test_a_cancel_by_its_id_ends_a_call_that_waits(cluster):
-    cluster.wait_for_recorders()
     with connect(cluster, "a", "alice") as alice, ThreadPoolExecutor() as pool:
         call = pool.submit(alice.create_measure, "b", "bob", id="called-off", **TERMS)
         eventually(lambda: alice._patience._lines)

@@ -62,7 +62,6 @@ def test_only_nodes_whose_credentials_are_here_are_asked(cluster, run):
 
 
 def test_bad_names_are_explained(cluster, run):
-    cluster.wait_for_recorders()
     assert run("status", "z") == (2, "entlink status: the network has no node 'z'")
     assert run("explain", "z/app/1") == (2, "entlink explain: the network has no node 'z'")
     status, complaint = run("explain", "7")

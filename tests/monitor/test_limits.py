@@ -19,7 +19,6 @@ def command(run):  # noqa: F811
 
 
 def test_the_operator_cancels_an_order_and_hears_how_any_other_has_ended(cluster, alice, command):
-    cluster.wait_for_recorders()
     order = alice.create_measure("b", "bob", pairs=50_000, id="long", wait=True, **PATIENT)
     for _ in range(2):
         status, said = command("cancel", order.name)

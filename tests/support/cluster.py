@@ -1,18 +1,13 @@
 """A small network of real processes."""
 
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from entlink import Client, Terms
 from entlink.model.physics import Calibration
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
-from entlink.runtime.recorder.asking import NoStore, asking_store
-from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.supervisor import Supervisor
-from entlink.wire.queries import GetUsage, UsageAnswer
 
 FAST = Calibration(
     qubits=20,
@@ -55,19 +50,6 @@ class Cluster:
         for node, peer in CHAIN:
             with Client(self.credential(node, APPS[0])) as client:
                 eventually(lambda peer=peer: client.quote(peer, terms).chance > 0.99)
-
-    def wait_for_recorders(self) -> None:
-        """While a new store waits for its twin, it is too busy to say that an ID is unused."""
-
-        def has_all_nodes(name):
-            network = load_network(self.layout)
-            network.recorders = {name: network.recorders[name]}
-            with suppress(NoStore), asking_store(self.layout, network, 2) as store:
-                links = store.ask(GetUsage(has_rows=False), UsageAnswer).links
-                health = store.ask(GetHealth(), Health)
-                return links and not (health.absent or health.is_filling)
-
-        eventually(lambda: all(map(has_all_nodes, load_network(self.layout).recorders)))
 
     def kill_and_restart(self, part: str) -> None:
         """SIGKILL a node or a link's station, start it again, and wait until it serves."""

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
+from entlink.records.questions import Questions
 from entlink.wire import client_messages as wire
 from tests.support.bills import recorded_cluster
 from tests.support.disks import restart
@@ -173,3 +174,15 @@ def test_no_question_waits_for_a_store_that_is_long_overdue():
     asked_s = cluster.now_s
     assert look_up(cluster, "a", "a/app/unused") == "catching_up"
     assert cluster.now_s < asked_s + 0.5
+
+
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_a_store_that_waits_for_its_twin_counts_as_one_that_is_away(monkeypatch, is_exported):
+    answer = Questions.answer
+    monkeypatch.setattr(
+        Questions, "answer", lambda self, now_s, is_filling: answer(self, now_s, is_filling=True)
+    )
+    monkeypatch.setattr("entlink.records.questions.MAX_WAITED_COMMITS", 1)
+    cluster = new_network(away=1, is_exported=is_exported)
+    cluster.run(1)
+    assert look_up(cluster, "a", "a/app/unused") == ("catching_up" if is_exported else "unknown")

@@ -62,7 +62,8 @@ class Questions:
                 answers += self._take_turns(now_s)
         for (node, _), line in self._lines.items():
             while line and line[0][0] <= self._commits:
-                answers.append((node, Copies(line.popleft()[1].ref, [], is_busy=True)))
+                ref = line.popleft()[1].ref
+                answers.append((node, Copies(ref, [], is_busy=True, is_filling=is_filling)))
         self._lines = {key: line for key, line in self._lines.items() if line}
         return answers
 

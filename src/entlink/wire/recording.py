@@ -251,6 +251,8 @@ class Copies(_Message):
     """If the disks lack admissions, the `name_digest` of recent orders with IDs of their own."""
     is_behind: bool = False
     """The store lacks milestones that `AskName` needs, so it may lack the order too."""
+    is_filling: bool = False
+    """That is why it `is_busy`. It then counts as a store that is away."""
 
 
 class Reply(_Message):

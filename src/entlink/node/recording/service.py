@@ -280,7 +280,7 @@ class Recording:
             answers = [each for each in said if not each.is_busy]
             own = [c for each in answers for c in each.found if self.has_link(c.link)]
             if needs is None:
-                is_whole = bool(answers) or not said
+                is_whole = bool(answers) or all(each.is_filling for each in said)
             elif needs:
                 is_whole = any(not each.is_behind for each in answers)
             else:
