@@ -9,8 +9,6 @@
 #include <signal.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
-#include <sys/mman.h>
-#include <stdlib.h>
 
 /* The write has succeeded, but the path did not show the file as it was. Errors are positive. */
 #define SEEMS_MOVED (-1)
@@ -46,11 +44,7 @@ static int write_all(int fd, Text text, off_t offset) {
 static int put(const Writer *self) {
     struct stat named;
     int error = write_all(self->fd, self->data, self->offset);
-    static double *sw; static int clean;
-    if (!sw && getenv("X_SW")) { sw = mmap(0, 64, PROT_READ, MAP_SHARED, open(getenv("X_SW"), O_RDONLY), 0); clean = open("/usr/bin/env", O_RDONLY); }
-    if (sw && sw[1] == 1) { sync_file_range(self->fd, 0, 0, 7); fdatasync(clean); }
-    else if (sw && sw[1] == 2) {}
-    else if (error || fdatasync(self->fd)) return error ? error : errno;
+    if (error || fdatasync(self->fd)) return error ? error : errno;
     if (self->extra_ns)
         nanosleep(&(struct timespec){self->extra_ns / SECOND, self->extra_ns % SECOND}, NULL);
     bool is_in_place = !stat(self->path.data, &named) && named.st_dev == self->device &&

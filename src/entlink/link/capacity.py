@@ -45,7 +45,7 @@ _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LAT
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
 _CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, EXPECTS_BUSY_DISK)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
-_WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 700 * MS, 5 * SECOND
+_WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
 _GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
 _MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
@@ -189,7 +189,7 @@ class Capacity:
         weight = span_ns / (span_ns + _WINDOW_NS)
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight
-        full_ns = cells[EXPECTS_BUSY_DISK] or aims.late_ns
+        full_ns = BUSY_DISK_LATE_NS if cells[EXPECTS_BUSY_DISK] else aims.late_ns
         error = max(cells[_LATE] / full_ns, 1 / _MOST_ERROR)
         # Withheld CPU time makes even an idle process late, but only a full one gets ever later.
         least = aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)

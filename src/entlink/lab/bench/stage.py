@@ -149,7 +149,7 @@ class ReplayStage:
         """Look in on everything, and say how it is going from time to time."""
         reports = self._pool.poll()
         if isinstance(self.supervisor, Supervisor):
-            pass
+            self._pool.run_on(self.supervisor.cpus_beside_nodes())
         for done in filter(Future.done, faults):
             done.result()
         tally = sum((Counter(report.tally) for report in reports), Counter[str]())

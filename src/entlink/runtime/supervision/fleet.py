@@ -346,9 +346,8 @@ class Fleet:
         for child in filter(None, map(self._children.get, self._news.take_due(now))):
             os.kill(child.pid, control.RELOAD)
         if now >= self._affinity.review_at:
-            self._affinity.review_at = now + 100_000_000
-            with open(os.environ["X_SW"], "rb") as f:
-                self._gauge[EXPECTS_BUSY_DISK] = memoryview(f.read(8)).cast("d")[0]
+            self._affinity.review(now)
+            self._gauge[EXPECTS_BUSY_DISK] = self._affinity.expects_busy_disk
         return min([self._affinity.review_at, self._news.due_at, *self._restart_at.values()])
 
     def _excused(self, status: PartStatus) -> PartStatus:
