@@ -13,7 +13,7 @@ from entlink.runtime import linux
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.setup import create_network
-from entlink.runtime.supervision.affinity import REVIEW_EVERY_NS, CpuAffinity
+from entlink.runtime.supervision.affinity import REVIEW_EVERY_NS, BusyDisk, CpuAffinity
 from entlink.runtime.supervision.fleet import Fleet
 from tests.support.cluster import CHAIN
 
@@ -24,13 +24,13 @@ class Machine:
     def __init__(self, wait_ns=100_000, cpus=CPUS, more_parts=()):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.interrupts, self.writers = Counter(), {}
+        self.interrupts, self.writes, self.writers = Counter(), 0, {}
         self.affinity = CpuAffinity(
             cpus,
             self.idle_ns.copy,
             self.waits,
             self.confined.__setitem__,
-            self.interrupts.copy,
+            BusyDisk(cpus, lambda: self.writes, self.interrupts.copy),
             self.writers.__setitem__,
         )
         self.affinity.assign("a", 10)
@@ -43,10 +43,12 @@ class Machine:
     def waits(self, _pid):
         return self.waited_ns, self.runs
 
-    def run(self, seconds, busy=(0, 0, 0, 0)):
+    def run(self, seconds, busy=(0, 0, 0, 0), writes_a_cpu=0, disks_cpu=None):
         for _ in range(round(seconds * 1e9 / REVIEW_EVERY_NS)):
             self.now += REVIEW_EVERY_NS
             self.runs += 100
+            self.writes += (writes := writes_a_cpu * len(busy) * REVIEW_EVERY_NS / 1e9)
+            self.interrupts[disks_cpu] += writes
             self.waited_ns += 100 * self.wait_ns
             for cpu, share in enumerate(busy):
                 self.idle_ns[cpu] += (1 - share) * REVIEW_EVERY_NS
@@ -84,50 +86,51 @@ def test_few_parts_are_left_to_the_kernel_once_they_are_many_or_busy(grows, busy
     assert machine.affinity.cpus_beside_nodes == every_cpu
 
 
-@pytest.mark.parametrize(("cpus", "per_s", "is_left"), [(18, 9000, 1), (18, 900, 0), (12, 9000, 0)])
-@pytest.mark.parametrize("disks_cpu", [0, 11])
-def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left, disks_cpu):
-    machine = large_machine(60, cpus)
-    machine.interrupts[disks_cpu] += per_s // 4
-    machine.run(1, busy=[0.7] * cpus)
-    assert machine.affinity.expects_busy_disk == is_left
-    usable = [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
-    machine.confined.pop(100, None)
-    machine.affinity.assign("n0", 99)
-    assert machine.affinity.cpus_beside_nodes == usable
-    assert machine.confined.get(1, usable) == usable
-    used = {cpu for pid in (99, *range(101, 160)) for cpu in machine.confined.get(pid, ())}
-    assert used == {*usable * is_left}
-    machine.run(0.25, busy=[0.1] * cpus)
-    assert list(machine.confined.values()) == [list(range(cpus))] * 64 * is_left
-    assert machine.affinity.expects_busy_disk == (cpus >= 16)
-
-
 @pytest.mark.parametrize(
     ("cpus", "disks_cpu", "writers_cpus"),
-    [(16, 3, {3}), (32, 0, {0, 1}), (32, 31, {30, 31}), (48, 9, {8, 9, 10})],
+    [
+        (2, 1, {1}),
+        (16, 3, {3}),
+        (17, 0, {0, 1}),
+        (32, 31, {30, 31}),
+        (48, 9, {8, 9, 10}),
+        (8, 40, {0}),  # The network may not use that CPU.
+        (32, None, {0, 1}),  # A disk with many queues needs no soft interrupts.
+    ],
 )
-def test_the_writers_run_beside_a_busy_disk_and_the_nodes_elsewhere(cpus, disks_cpu, writers_cpus):
-    machine, every_cpu = large_machine(200, cpus), {*range(cpus)}
-    machine.interrupts[disks_cpu] += 3000
-    machine.run(0.25, busy=[0.7] * cpus)
-    for pid in range(100, 300):
-        assert {*machine.writers[pid]} == writers_cpus
-        assert {*machine.confined[pid]} == every_cpu - writers_cpus
-    machine.run(0.25, busy=[0.1] * cpus)
-    for pid in range(100, 300):
-        assert {*machine.writers[pid]} == {*machine.confined[pid]} == every_cpu
+def test_writers_keep_to_a_few_cpus_while_the_disk_is_busy(cpus, disks_cpu, writers_cpus):
+    machine, nodes = large_machine(200, cpus), range(100, 300)
+    machine.run(0.25, [0.7] * cpus, writes_a_cpu=600, disks_cpu=disks_cpu)
+    assert [{*machine.writers[pid]} for pid in nodes] == [writers_cpus] * 200
+    assert machine.confined == {} and machine.affinity.cpus_beside_nodes == list(range(cpus))
+    assert machine.affinity.expects_busy_disk == (cpus >= 16)
+    machine.run(10, [0.35] * cpus, writes_a_cpu=100, disks_cpu=0)
+    assert [{*machine.writers[pid]} for pid in nodes] == [writers_cpus] * 200
+
+
+@pytest.mark.parametrize(("busy", "writes_a_cpu"), [(0.2, 600), (0.9, 20)], ids=["calm", "starved"])
+def test_writers_get_every_cpu_again(busy, writes_a_cpu):
+    machine = large_machine(60, 16)
+    machine.run(1, [0.7] * 16, writes_a_cpu=600)
+    machine.run(0.25, [busy] * 16, writes_a_cpu)
+    assert [machine.writers[pid] for pid in range(100, 160)] == [list(range(16))] * 60
+
+
+@pytest.mark.parametrize(("busy", "writes_a_cpu"), [(0.35, 600), (0.9, 100)])
+def test_writers_are_left_alone_unless_both_the_machine_and_its_disk_are_busy(busy, writes_a_cpu):
+    machine = large_machine(60, 16)
+    machine.run(5, [busy] * 16, writes_a_cpu)
+    assert machine.writers == {} and machine.affinity.expects_busy_disk == (busy < 0.4)
 
 
 def test_a_writer_that_starts_later_joins_the_others():
     machine = large_machine(60, 16)
-    machine.interrupts[5] += 3000
-    machine.run(1, busy=[0.7] * 16)
+    machine.run(1, [0.7] * 16, writes_a_cpu=600, disks_cpu=5)
     machine.affinity.forget("n0")
     machine.affinity.assign("n0", 99)
     machine.affinity.forget("n1")
     machine.writers.clear()
-    machine.run(4, busy=[0.7] * 16)
+    machine.run(4, [0.7] * 16, writes_a_cpu=600, disks_cpu=5)
     assert [machine.writers.get(pid) for pid in range(99, 160)] == [[5], None, None, *[[5]] * 58]
 
 
@@ -281,3 +284,9 @@ def test_only_the_writer_of_a_real_process_moves(tmp_path):
 
 def test_the_kernel_counts_idle_time_for_every_cpu():
     assert linux.idle_ns_by_cpu().keys() >= os.sched_getaffinity(0)
+
+
+def test_the_writes_of_all_disks_count(monkeypatch):
+    disks = [b"254 0 vda 1 2 3 4 50 6 7 8 0 9 10", b"259 0 nvme0n1 1 2 3 4 700 6 7 8 0 9 10"]
+    monkeypatch.setattr(linux, "_read_machine", {"diskstats": disks}.get)
+    assert linux.disk_writes() == 750

@@ -113,6 +113,11 @@ def idle_ns_by_cpu() -> dict[int, int]:
     return {cpu: sum(times[3:5]) for cpu, times in times_by_cpu().items()}
 
 
+def disk_writes() -> int:
+    """How many writes all disks have done. It is 0 if the kernel hides that."""
+    return sum(int(line.split()[7]) for line in _read_machine("diskstats"))
+
+
 def disk_interrupts_by_cpu() -> dict[int, int]:
     """How many of the disks' answers each CPU has handled. It is empty if the kernel hides that."""
     for line in _read_machine("softirqs"):

@@ -4,12 +4,12 @@ Some kernels pack light processes onto a few CPUs, though others are idle. Each 
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves, unless each process can have a CPU that no other has.
 
-A busy machine's processes may use every CPU, unless the disk keeps interrupting one. The kernel
-draws a thread towards the CPU that wakes it, if it may run there. So that CPU would draw the nodes'
-writers, they their nodes, and those the applications. The writers then get CPUs there, which the
-nodes keep off. journal/cpu-affinity.md and journal/writers-apart.md have the measurements.
+A busy machine's processes may use every CPU. But if its disk is busy too, the nodes' writers keep
+to a few, as their many brief runs upset the kernel's choice of CPUs for all others.
+journal/cpu-affinity.md and journal/writers-apart.md have the measurements.
 """
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from statistics import fmean
@@ -33,8 +33,9 @@ _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 _LEAST_ROOMY_CPUS = 8
-_MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
-_CPUS_PER_WRITERS_CPU = 16
+_BUSY_DISK, _CALM_DISK = 200, 50
+"""Writes a second for each CPU. Writers that something starves fall below the second."""
+_CPUS_PER_WRITERS_CPU = _LARGE_MACHINE = 16
 _WRITERS_A_REVIEW = 8
 
 
@@ -61,6 +62,35 @@ class Crowding:
             self._waited_ns = self._runs = 0
 
 
+class BusyDisk:
+    """Finds out whether a busy machine's disk is busy too, and which CPUs suit its writers.
+
+    `writes` counts all disks' writes so far, and `interrupts` the answers that each CPU has had.
+    """
+
+    def __init__(
+        self,
+        cpus: list[int],
+        writes: Callable[[], int],
+        interrupts: Callable[[], Mapping[int, int]],
+    ) -> None:
+        self._cpus, self._writes, self._interrupts = cpus, writes, interrupts
+        self._last, self._chosen = (writes(), interrupts()), list[int]()
+
+    def writers_cpus(self, machine: float, span_ns: int) -> list[int]:
+        """The one that the disk interrupts most, if any, and then its neighbours. Or none."""
+        earlier_writes, earlier = self._last
+        self._last = writes, interrupts = self._writes(), self._interrupts()
+        rate = (writes - earlier_writes) * SECOND / span_ns / len(self._cpus)
+        if machine < _CALM or rate < _CALM_DISK:
+            self._chosen = []
+        elif machine > _FULL_MACHINE and rate > _BUSY_DISK and not self._chosen:
+            first = max(self._cpus, key=lambda cpu: interrupts.get(cpu, 0) - earlier.get(cpu, 0))
+            nearest = sorted(self._cpus, key=lambda cpu: abs(cpu - first))
+            self._chosen = nearest[: math.ceil(len(nearest) / _CPUS_PER_WRITERS_CPU)]
+        return self._chosen
+
+
 class CpuAffinity:
     """Each part is assigned a CPU, in the order of `cpus`, and pinned to it while that helps.
 
@@ -74,7 +104,7 @@ class CpuAffinity:
         idle_ns: Callable[[], Mapping[int, int]],
         waits: Callable[[int], tuple[int, int]],
         set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
-        disk_interrupts: Callable[[], Mapping[int, int]] = dict,
+        disk: BusyDisk | None = None,
         set_writers_affinity: Callable[[int, Iterable[int]], None] = linux.set_writers_affinity,
     ) -> None:
         self.review_at = 0
@@ -88,8 +118,8 @@ class CpuAffinity:
         self._numbers: dict[str, int] = {}  # in the order in which the parts first started
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
-        self._disk_interrupts, self._interrupts = disk_interrupts, disk_interrupts()
-        self._disks_cpu: int | None = None  # which the parts leave alone while the machine is busy
+        self._disk = disk or BusyDisk(cpus, int, dict)
+        self._writers_cpus: list[int] = []
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
 
@@ -98,19 +128,7 @@ class CpuAffinity:
         """The CPUs on which busy applications should run."""
         if self._pinned and self._is_roomy:
             return self._cpus[len(self._numbers) :]
-        return self._usable
-
-    @property
-    def _usable(self) -> list[int]:
-        return [cpu for cpu in self._cpus if cpu != self._disks_cpu]
-
-    @property
-    def _writers_cpus(self) -> list[int]:
-        """The disk's CPU, and those next to it. It is empty unless the disk is busy."""
-        if (disks_cpu := self._disks_cpu) is None:
-            return []
-        nearest = sorted(self._cpus, key=lambda cpu: abs(cpu - disks_cpu))
-        return nearest[: round(len(nearest) / _CPUS_PER_WRITERS_CPU)]
+        return self._cpus
 
     @property
     def _is_roomy(self) -> bool:
@@ -121,7 +139,7 @@ class CpuAffinity:
         """A part has the same CPU after a restart."""
         self._pids[part] = pid
         self._numbers.setdefault(part, len(self._numbers))
-        self._apply([part], self._pinned if self._disks_cpu is None else set(self._cpus))
+        self._apply([part], self._pinned)
 
     def forget(self, part: str) -> None:
         """Its process is gone, and its ID may pass to a stranger."""
@@ -137,11 +155,6 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
-        disks_cpu = self._find_disks_cpu(machine, now - then)
-        if disks_cpu is None:
-            self._follow_disk(None)  # Only a part that is not pinned takes its threads along.
-        is_unknown = machine <= _FULL_MACHINE and len(self._cpus) >= _LEAST_CPUS_TO_SPARE_ONE
-        self.expects_busy_disk = is_unknown or disks_cpu is not None
         if not self._crowding.found:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]
@@ -157,38 +170,23 @@ class CpuAffinity:
                 self._pinned.add(cpu)
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
-        self._follow_disk(disks_cpu)
+        self._place_writers(self._disk.writers_cpus(machine, now - then))
+        is_large = len(self._cpus) >= _LARGE_MACHINE
+        self.expects_busy_disk = is_large and (machine <= _FULL_MACHINE or bool(self._writers_cpus))
 
-    def _follow_disk(self, disks_cpu: int | None) -> None:
-        if disks_cpu != self._disks_cpu:
-            self._disks_cpu = disks_cpu
-            self._apply(self._pids, set(self._cpus))
-            self._place_writers(self._pids)
-        elif disks_cpu is not None:  # A writer that starts later has its node's CPUs.
-            parts = self._writers_to_revisit or list(self._pids)
-            self._place_writers(parts[-_WRITERS_A_REVIEW:])
-            self._writers_to_revisit = parts[:-_WRITERS_A_REVIEW]
-
-    def _place_writers(self, parts: Iterable[str]) -> None:
-        cpus = self._writers_cpus or self._cpus
+    def _place_writers(self, cpus: list[int]) -> None:
+        parts: Iterable[str] = ()
+        if cpus != self._writers_cpus:
+            self._writers_cpus, parts = cpus, self._pids
+        elif cpus:  # A writer that starts later has its node's CPUs.
+            due = self._writers_to_revisit or list(self._pids)
+            parts, self._writers_to_revisit = due[:_WRITERS_A_REVIEW], due[_WRITERS_A_REVIEW:]
         for part in self._pids.keys() & parts:
-            self._set_writers_affinity(self._pids[part], cpus)
-
-    def _find_disks_cpu(self, machine: float, span_ns: int) -> int | None:
-        """The kernel wakes every process that has synced on the CPU that the disk interrupts."""
-        earlier, self._interrupts = self._interrupts, self._disk_interrupts()
-        count, cpu = max((self._interrupts.get(c, 0) - earlier.get(c, 0), c) for c in self._cpus)
-        if machine < _CALM or len(self._cpus) < _LEAST_CPUS_TO_SPARE_ONE:
-            return None
-        is_swamped = count * SECOND > _MANY_INTERRUPTS_PER_S * span_ns
-        return cpu if is_swamped and machine > _FULL_MACHINE else self._disks_cpu
+            self._set_writers_affinity(self._pids[part], cpus or self._cpus)
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
-        usable, writers = self._usable, self._writers_cpus
-        for_nodes = [cpu for cpu in usable if cpu not in writers]
         for part in parts:
             if (cpu := self._cpus[self._numbers[part] % len(self._cpus)]) in cpus:
-                shared = usable if is_hardware(part) else for_nodes
-                allowed = [cpu] if cpu in self._pinned else shared
+                allowed = [cpu] if cpu in self._pinned else self._cpus
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)

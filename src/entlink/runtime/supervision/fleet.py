@@ -33,7 +33,7 @@ from entlink.runtime.parts import control, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, Baton, PartOptions, PartStatus
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
-from entlink.runtime.supervision.affinity import CpuAffinity
+from entlink.runtime.supervision.affinity import BusyDisk, CpuAffinity
 from entlink.runtime.supervision.batons import Batons
 from entlink.runtime.supervision.news import News
 from entlink.system.paths import exists
@@ -141,12 +141,8 @@ class Fleet:
         self._news = News(layout, self._cpus)
         self._news.share(self._network, self.parts, stamp)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
-        self._affinity = CpuAffinity(
-            cpus,
-            linux.idle_ns_by_cpu,
-            linux.cpu_waits,
-            disk_interrupts=linux.disk_interrupts_by_cpu,
-        )
+        disk = BusyDisk(cpus, linux.disk_writes, linux.disk_interrupts_by_cpu)
+        self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits, disk=disk)
         # Under a quota, processes wait for their allowance and not for each other.
         if not pin or linux.cpu_quota() < len(cpus):
             self._affinity.review_at = NEVER
