@@ -4,6 +4,8 @@
 
 **No event loop waits for the disk. The late node waits for a CPU, and a lower limit of lateness cures most of that.** The chances are now true while the host withholds little CPU time. The target of 99.3% is met only in some runs.
 
+[A later entry](writers-apart.md) finds the cause in the nodes' writers, and replaces the CPUs that this one describes.
+
 Runs are of 6 s on virtual machines of 32 cores, with ext4 and no journal, unless they say otherwise. `python -m benchmarks.disk_waits` makes one. Every audit was clean.
 The commit "Try records in memory, other priorities and other CPUs beside a busy disk" has the tracing and most of the switches.
 

@@ -88,7 +88,7 @@ These are single runs of `tidewater` for 4 s on 32 cores, whose host withheld up
 | 2 station processes against 8 on 2 cores, and 5 against 8 on 32 | We saw no difference, so the default stays. |
 | `SCHED_BATCH`, or slices of 0.2 ms at equal priority | Both were worse. The second starved the generators. |
 
-Later, each node of a large busy machine was [kept to four CPUs](metro-under-overload.md#what-changed). Both now apply [only while the disk is busy](idle-cpus.md).
+Later, each node of a large busy machine was [kept to four CPUs](metro-under-overload.md#what-changed). Both then applied [only while the disk was busy](idle-cpus.md), and have been [replaced](writers-apart.md).
 
 ## A calm metro on fewer CPUs
 

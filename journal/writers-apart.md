@@ -1,9 +1,10 @@
-# Writers on CPUs of their own
+# Writers on a few CPUs
 
 **The problem.** On a real disk `tidewater --load 10` served a fifth less than with its folders in memory, and its applications ran 30 to 55 ms late at p99, although they sync nothing.
 [The last attempt](busy-disk.md) had kept each node to four CPUs, and had not found out why the load was uneven.
 
-**The nodes' writers now run on the CPU that the disk interrupts and its neighbours, one CPU in sixteen, and the nodes run on all others.** That replaces the four CPUs for each node, and the CPUs that were left free.
+**While a machine and its disk are both busy, the nodes' writers now keep to one CPU in sixteen, and all else may run anywhere. That gains a tenth to a quarter on 2 to 16 CPUs.**
+It replaces the four CPUs for each node, and the CPUs that were left free. Cheaper syncs could gain 8% more at most, and we found no safe way to make them.
 
 ## What a sync does to the machine
 
@@ -22,10 +23,26 @@ We traced the scheduler and the block layer for a second, on 16 CPUs with 200 no
 So the eight block writes of an order are under three syncs of three requests each. The archive, the simulator, the generators and the recorders add next to nothing.
 A sync takes its writer 175 µs of CPU time, in four runs. The disk's interrupt begins three of them.
 
-The kernel prefers to wake a thread on its waker's CPU, or the next idle one, if the thread may run on the waker's. That would explain all that we have seen: the disk's CPU draws the writers, they draw their nodes, and those draw the applications.
-The CPUs next to the disk's were the busiest, and confining the writers helped fully only once the nodes could not follow them. The kernel's own workers and its soft interrupts took a tenth of a core, and are not the cause.
+## Why the others wait
 
-## The options
+**We first blamed the disk's interrupt,** which would draw the writers to its CPU, and they their nodes. The first version kept the nodes off the writers' CPUs for that reason.
+But a network that may not use the disk's CPU gains as much, and keeping the nodes away gains nothing. Nor is it the kernel's workers and soft interrupts, which take a tenth of a core.
+Nor is it the writers' own wait: at `nice` 0 that fell from 415 to 60 µs, and eight CPUs served 475 orders a second against 463, where writers on one CPU gave 578 and 588.
+
+These are traces of a second each, on eight CPUs.
+
+| | Free writers, twice | Writers on one CPU |
+|---|---|---|
+| Orders a second | 499; 492 | 614 |
+| Idle CPUs | 2.2; 2.5 | 1.1 |
+| Idle spells, whose median is 0.1 ms in all three | 12,266; 13,572 | 7,151 |
+| A CPU went idle while a node, a station or an application queued elsewhere | 9,062; 8,406 | 6,598 |
+| An idle CPU fetched a queued node | 137; 46 | 63 |
+
+So this kernel hardly ever fetches work for a CPU that falls idle, and only the choice at each wake-up evens out the load. A writer makes its CPU look busy for that choice, and leaves it 40 µs later, by when the node is queued behind another's long turn.
+Writers have a quarter of all wake-ups. That is our reading of the traces, and we did not try it on another kernel.
+
+## The options on 32 CPUs
 
 We changed six things at random every 2 s, in six replays on 32 quiet cores, and fitted the 108 windows. The pace learnt in 0.7 s in place of 2.5. The commit "Try CPUs for the writers, limits of lateness and cheaper syncs within one replay" has the script.
 The first row is the fit's base. The others are differences from it, with standard errors of 40 orders a second and 0.09 points.
@@ -38,8 +55,58 @@ The first row is the fit's base. The others are differences from it, with standa
 | Each node on four CPUs | −6 | +0.08 |
 | Each node on one, with even loads | −104 | −0.09 |
 | Three more CPUs free of nodes | −29 | −0.09 |
-| **Stations and applications may use the writers' second CPU** | +53 | +0.10 |
+| Stations and applications may use the writers' other CPUs | +53 | +0.10 |
 | A limit of lateness of 1.1 ms | +59 | +0.24 |
 | Of 1.6 ms | +104 | +0.89 |
 | Syncs that do not write the inode | +56 | +0.02 |
 | No syncs at all | +214 | −0.01 |
+
+A second series had 96 windows, and a host that withheld up to eight cores. Each of those cost 7.5%, which the fit allows for. The commit "Try the kernel's policies and slices for nodes and writers" has it.
+
+| Against writers on two CPUs, and all others anywhere: 2,615 a second | Change, % |
+|---|---|
+| Writers on four CPUs | −5.5 ± 2 |
+| The nodes keep off the two | −3 ± 2 |
+| Stations and applications keep off the disk's CPU | +3 ± 2 |
+| Each node on eight CPUs | +2 ± 2 |
+| Nodes at `nice` 10, or as `SCHED_BATCH` | +3 ± 3 for each |
+| Nodes as `SCHED_IDLE` | **−26** ± 3 |
+| Nodes with slices of 0.3 ms | −4.5 ± 2 |
+| Writers as `SCHED_BATCH` | −4 ± 2 |
+
+No gain there is beyond the noise, so we took the simplest rule.
+
+## Other machines and loads
+
+Each row is one replay, in which the writers were free or on one CPU for 2 s at a time. They ran on parts of a machine that had other work. The standard errors are 2 to 8%.
+
+| CPUs | Load | Orders a second, with free writers | With writers on one CPU |
+|---|---|---|---|
+| 2 | `tidewater --load 10`, at the same scale for each CPU | 84 | 93 |
+| 4, without the disk's | The same | 196 | 243 |
+| 8 | The same | 527 | 628 |
+| 12, without the disk's | The same | 745 | 879 |
+| 16 | `swarm` | 1,420 | 1,800, and 1,684 on two |
+| 16 | `exchange --load 3` | 1,146 | 1,373 |
+| 10 | `tidewater --load 10`, in memory | 792 | 798 |
+| 16 | `tidewater`, which is calm | 247 | **236** |
+
+So the rule needs a busy machine and a busy disk. It counts the writes of all disks, as a disk with many queues may raise no soft interrupts, and a network may lack the CPU that does. The interrupts only choose the CPUs.
+Writers that another program starves on those CPUs stop writing, and so get every CPU again. We had no disk with several queues, and none with slow syncs, so those are untried.
+
+## Cheaper syncs
+
+We built none of these. The writers and the disk's interrupts take 4.5% of the busy time, and no syncs at all gain 8%.
+
+| Design | Why not |
+|---|---|
+| One request for each write, with `O_DIRECT` | It still writes the inode and flushes. [Two](storage.md) [trials](cold-turns.md#syncs) found no gain. |
+| Skip the inode, by flushing through another file | It gains 2% ± 2, and only on ext4 with no journal. No file system promises that it is durable. |
+| One flush for many nodes | It needs the same trick. The kernel already merges a quarter of the flushes. |
+| Frames that never span two pages | Two pages go in one request, so it saves none. |
+| Asynchronous calls in place of the thread | A write that changes a file's time may block its caller, and [a stalled disk must not freeze a node](one-writer.md). |
+
+## What stands in the way
+
+A full machine still has 4 to 6 of its 32 CPUs idle. A higher limit of lateness fills two of them for 4% more orders, and doubles the failures.
+The interpreter has two thirds of the busy time and the kernel 22%, so the rest must come from cheaper orders.
