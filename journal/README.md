@@ -90,6 +90,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 
 - [Where a full link's time goes](lost-link-time.md)
 - [The chances of short stored orders](short-orders.md)
+- [Short orders on busy nodes](short-orders-under-load.md)
 - [Telling a constant delay from jitter](delay-and-jitter.md)
 - [A measured order's waits for disks and messages](measured-waits.md)
 - [Fewer syncs for a measured order](brief-streams.md)
