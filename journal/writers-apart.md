@@ -92,7 +92,8 @@ Each row is one replay, in which the writers were free or on one CPU for 2 s at 
 | 16 | `tidewater`, which is calm | 247 | **236** |
 
 So the rule needs a busy machine and a busy disk. It counts the writes of all disks, as a disk with many queues may raise no soft interrupts, and a network may lack the CPU that does. The interrupts only choose the CPUs.
-Writers that another program starves on those CPUs stop writing, and so get every CPU again. We had no disk with several queues, and none with slow syncs, so those are untried.
+A program that was pinned to their CPU, and filled it, cost nothing that one run could show: 1,016 orders a second against 972. Writers that something starves altogether stop writing, and so get every CPU again.
+We had no disk with several queues, and none with slow syncs, so those are untried.
 
 ## Cheaper syncs
 
