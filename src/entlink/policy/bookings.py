@@ -24,6 +24,8 @@ _QUIET_NS, SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
 No instalment is due sooner."""
 _NEARLY_DUE_NS = 20 * MS
 """Without this, a booking that the gaps keep just on its line would be reviewed all the time."""
+_WELL_AHEAD = 1.5
+"""Gaps that give a booking so many times its pace leave its reviews nothing to find."""
 _TRICKLE = 1 / 6
 """At most this part of the link goes to those single pairs."""
 _GAP_WASTES = 4
@@ -182,11 +184,8 @@ class Bookings:
             line.expected = max(min(ahead, line.through - 1 / line.pace), line.expected)
             return time_ns
         if rank == NEVER:
-            active = [
-                (job, line) for job, line in self.lines.items() if line.attended and line.pace
-            ]
-            total = sum([line.weighed / self.rate_of(job) for job, line in active])
-            for job, line in active if total else ():
+            total = self._total_weight()
+            for job, line in self._in_gaps() if total else ():
                 ahead = line.expected + time_ns * line.weighed / total / line.pace
                 ahead = min(ahead, line.counted + (job.remaining - 1) / line.pace)
                 line.expected = max(self._capped(line, ahead, now), line.expected)
@@ -208,10 +207,21 @@ class Bookings:
         spare_ns = sum([part * (line.slack_ns - time_ns) for part, line in parts if line.attended])
         return behind_ns <= spare_ns + speed * time_ns
 
-    def review_at(self, waste_ns: float) -> int:
-        """When a booking is next due an instalment, if it gets no pairs until then."""
-        round_ns = self._round_ns(waste_ns)
-        return int(min([at for at, _, _ in self._starts(round_ns)], default=NEVER))
+    def review_at(self, waste_ns: float, gaps: float, since: int) -> int:
+        """When a booking is next due an instalment. The lines are counted up to `since`.
+
+        From then on, that part of the link's time is `gaps`. A booking that they keep well ahead
+        can only be due its last pair, or one after a silence.
+        """
+        round_ns, soonest = self._round_ns(waste_ns), float(NEVER)
+        quiet_ns = max(self._quiet_ns, round_ns)
+        total = self._total_weight() if gaps and not self._instalments() else math.inf
+        for at, job, line in self._starts(round_ns):
+            if at > since and gaps * self.speed * line.weighed > _WELL_AHEAD * line.pace * total:
+                last_at = line.counted + (job.remaining - 1) / line.pace
+                at = max(at, min(last_at, line.heard_at + quiet_ns))
+            soonest = min(soonest, at)
+        return int(soonest)
 
     def review(self, waste_ns: float, now: int) -> list[Job]:
         """Give instalments to the jobs returned. They come together, to interrupt less often."""
@@ -274,6 +284,12 @@ class Bookings:
             if line.need
         ]
         return min(ends, default=0.0)
+
+    def _in_gaps(self) -> list[tuple[Job, BookingLine]]:
+        return [(job, line) for job, line in self.lines.items() if line.attended and line.pace]
+
+    def _total_weight(self) -> float:
+        return sum([line.weighed / self.rate_of(job) for job, line in self._in_gaps()])
 
     def _round_ns(self, waste_ns: float) -> float:
         return max(ROUND_NS, _GAP_WASTES * waste_ns / max(1 - self.part / self.speed, 0.1))

@@ -107,7 +107,8 @@ class Schedule(ABC):
         bookings, queue = self.bookings, self.queue
         if not bookings.active or bookings.active + len(queue.entries) < 2:
             return NEVER
-        return bookings.review_at(queue.waste_ns())
+        gaps = 0 if queue.entries else self.standing.free
+        return bookings.review_at(queue.waste_ns(), gaps, self._counted_until)
 
     def review(self, now: int) -> list[Job]:
         self.count_gap(now)

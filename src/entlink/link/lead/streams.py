@@ -97,11 +97,11 @@ class MeasuredStreams:
         """A stream that has had its count holds up nothing, so the devices need not hear yet."""
         if running := self._running.pop(order.record.opened, None):
             is_spent = running.row and running.count >= running.row[1].until
-            if is_spent and not self._running and (self._publish, None) not in self._end.alarms:
+            if not is_spent or (self._publish, None) in self._end.alarms:
+                self._publish_soon(now, is_urgent=True)
+            elif not self._running:
                 self._end.peer.send(_SPENT, Pace.LATER)
                 self._end.measure(_SPENT)
-            else:
-                self._publish_soon(now, is_urgent=True)
 
     def _publish_soon(self, now: int, *, is_urgent: bool) -> None:
         """No pair is measured while a table is on its way, so running streams must not change it
