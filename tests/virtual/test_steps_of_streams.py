@@ -28,3 +28,15 @@ def test_a_stream_that_ends_beside_another_needs_no_new_table(monkeypatch):
     assert len(tables) == 1
     assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR), lasting) == ["fulfilled"] * 2
     audited(cluster)
+
+
+def test_a_booking_that_is_nearly_done_keeps_its_weight(monkeypatch):
+    cluster, orders = Cluster([link()]), []
+    cluster.app("a").order("b", key(50_000, 10_800_000))
+    cluster.run(0.5)
+    tables = count_calls(monkeypatch, MeasuredStreams, "_publish")
+    for pairs in 1000, 500:
+        orders.append(cluster.app("b").order("a", key(pairs, 10_000)))
+        cluster.run(0.5)
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * 2
+    assert len(tables) <= 4

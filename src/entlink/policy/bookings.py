@@ -26,6 +26,7 @@ _NEARLY_DUE_NS = 20 * MS
 """Without this, a booking that the gaps keep just on its line would be reviewed all the time."""
 _WELL_AHEAD = 1.5
 """Gaps that give a booking so many times its pace leave its reviews nothing to find."""
+_LAST_BATCHES = 2
 _TRICKLE = 1 / 6
 """At most this part of the link goes to those single pairs."""
 _GAP_WASTES = 4
@@ -62,6 +63,7 @@ class BookingLine:
     """The pairs a nanosecond that the booking is owed."""
     weighed: float = 0.0
     """The booking's pairs in the link's gaps are in proportion to this."""
+    last_batch: int = 0
     attended: bool = True
     is_owed: bool = True
     """If False, the booking gets only the link's gaps."""
@@ -128,13 +130,15 @@ class Bookings:
             line.counted = line.expected = max(
                 self._capped(line, counted, now), now - 2 * line.slack_ns
             )
-            line.heard_at = now
+            line.heard_at, line.last_batch = now, job.made - line.made
         line.made, job.batch_ns = job.made, _shortened(job.batch_ns, batch_ns(job, now))
         line.need = job.remaining / max(line.ends - line.counted, MS)
         may_need = (job.remaining + job.unsure) / max(line.ends - line.counted, MS)
         if may_need * 1.01 < line.booked * self.rate_of(job):
             line.booked = may_need / self.rate_of(job)
-        if not 0.75 < (weight := self._weight(job)) / (line.weighed or math.inf) < 1.1:
+        # A new weight sends the devices a table, so a job that is nearly done keeps a higher one.
+        least = 0.75 * (job.remaining > _LAST_BATCHES * line.last_batch)
+        if not least < (weight := self._weight(job)) / (line.weighed or math.inf) < 1.1:
             line.weighed = weight
         if job.made >= job.owed_until or not (attended and job.remaining):
             job.rank = job.owed_until = 0
