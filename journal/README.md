@@ -94,6 +94,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [Telling a constant delay from jitter](delay-and-jitter.md)
 - [A measured order's waits for disks and messages](measured-waits.md)
 - [Fewer syncs for a measured order](brief-streams.md)
+- [Measured and key orders on a full machine](measured-under-load.md)
 - [Judging an order cheaply](cheap-judging.md)
 - [What admission costs, and what is left](plain-orders.md)
 - [Chances when the host withholds CPU time](withheld-time.md)
