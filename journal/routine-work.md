@@ -63,6 +63,20 @@ The fixes had added code that a start or the housekeeping runs, and that the [re
 Taking those names from the bytecode gave about 0.1 MB more than a search of the source does. But it compiles everything twice where Python keeps no bytecode.
 Copying the seldom-run functions along with their code gave another 0.1 MB, and would lose their attributes. Adding the names of arguments, or filling the allocator's holes first, made it worse.
 
+## The whole metro
+
+5ab01d3d and db5c29c6 took turns at 24 s of `tidewater`, seed 4713, on 32 quiet cores and a real disk. The later commit also has other changes. No audit found a violation.
+
+| | 0.6.0 | Now | Target |
+|---|---|---|---|
+| The service's cores | 3.83, 3.77, 3.57 | **3.91, 4.02, 3.78** | 0.8 times |
+| Of those, the recorders' | 0.15, 0.13, 0.13 | 0.17, 0.17, 0.17 | |
+| MB | 5,272, 5,261, 5,240 | **5,340, 5,286, 5,316** | no more |
+| Possible stored orders, % | 97.11, 97.05, 97.28 | 97.18, 97.29, 97.02 | 97 |
+| Kept, % | 99.70, 99.70, 99.67 | 99.66, 99.70, 99.63 | 99.5 |
+
+So the CPU time is 1.04 of 0.6.0's, where it was 1.09 to 1.16, and the memory 1.01, where it was 1.05. **Both still miss their targets.** The runs of 16 nodes had promised less memory than 0.6.0's, and we did not trace the difference.
+
 ## What stands in the way
 
 This is what is left of the routine work, as shares of the service's CPU time on `tidewater --scale 0.5`.
