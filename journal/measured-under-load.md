@@ -63,6 +63,18 @@ These ran in turn on 32 cores, for 7 s. Brackets have the CPU seconds that the h
 - A stream that has had its count stays in the table beside others, as it already did when alone.
 - A booking that is within two batches of its end keeps a weight that would fall. In virtual time, with the mix of load 40, that took 573 tables to 446. We did not time it.
 
+## Against 0.6.0
+
+These ran in turn for 5 to 7 s, with all of the changes above, while other work shared the machine. They show no gain, and some were clearly worse. Brackets again have the withheld seconds.
+
+| Orders a second | 0.6.0 | Now |
+|---|---|---|
+| `swarm` | 1,807 (1); 2,238 (0); 1,827 (1); 1,801 (1) | 1,514 (1); 1,313 (13); 1,250 (12); 1,579 (3) |
+| Load 20, stored | 1,253 (1) | 1,209 (1) |
+| Load 40, stored | 1,344 (0) | 958 (5) |
+
+So we ran `swarm` twice more on a later commit. It gave 1,698 (2) and 1,621 (8) with shared syncs, 1,311 (4) and 1,834 (3) without, and 1,196 (9) and 1,350 (2) on a commit from before this work. Such single runs cannot tell a fifth.
+
 ## What we did not build
 
 | Option | Why not |
