@@ -339,9 +339,8 @@ class Node(metaclass=Slotted):
     def _tell_of_sync(self, links: Iterable[str]) -> None:
         self._syncing = []
         for name in links:
-            if link := self._links.get(name):
+            if (link := self._links.get(name)) and link.end.replica.begin_sync():
                 self._syncing.append(link)
-                link.end.replica.begin_sync()
 
     def next_job(self, now: int) -> Job | None:
         """Begin a checkpoint, or go on with one."""

@@ -128,7 +128,7 @@ class Book(metaclass=Slotted):
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
-        self._filed_through = 0
+        self.filed_through = 0
         self._forgotten_through = 0
         self._ancestry: tuple[int, ...] = ()
         self._origins: tuple[int, ...] = ()
@@ -138,7 +138,7 @@ class Book(metaclass=Slotted):
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         forgotten = min(forgotten, self.lacks.opened_after)
         past = self.lineage, self._ancestry, self.noisy, self._origins
-        return Marks(self.epoch, self._filed_through, forgotten, *past, self.found, self.reach)
+        return Marks(self.epoch, self.filed_through, forgotten, *past, self.found, self.reach)
 
     @property
     def strays(self) -> tuple[StrayVerdict, ...]:
@@ -313,7 +313,7 @@ class Book(metaclass=Slotted):
                 if epoch > self.epoch or (epoch == self.epoch and not self.noisy):
                     self.noisy = noisy
                 self.epoch = max(self.epoch, epoch)
-                self._filed_through = max(self._filed_through, filed_through)
+                self.filed_through = max(self.filed_through, filed_through)
                 self._forgotten_through = max(self._forgotten_through, forgotten_through)
         return None
 
@@ -406,8 +406,8 @@ class Book(metaclass=Slotted):
             storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
         )
         self.counting.filed(record)
-        if position > self._filed_through:
-            self._filed_through = position
+        if position > self.filed_through:
+            self.filed_through = position
             self.untold.add(record)
         else:
             is_copy = self.lacks.uncopied and position <= self.lacks.uncopied.through

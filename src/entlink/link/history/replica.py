@@ -88,7 +88,10 @@ class Leeway(NamedTuple):
 
 
 class _Facts:
-    """One end's facts in this session, and how many of them each disk has."""
+    """One end's facts in this session, and how many of them each disk has.
+
+    An archiving is not counted. It holds only what is safe, so no end need hear of its sync.
+    """
 
     __slots__ = ("awaited", "count", "here", "put_off", "syncing", "there", "unsafe")
 
@@ -359,11 +362,14 @@ class Replica:
     def receive(self, fact: Fact, leeway: Leeway | None = None) -> LinkOrder | None:
         return self._take(fact, self._received, leeway)
 
-    def begin_sync(self) -> None:
+    def begin_sync(self) -> bool:
+        """Returns whether the end of this sync will be news."""
         self._write_records()
-        self._own.syncing, self._received.syncing = self._own.count, self._received.count
+        own, received = self._own, self._received
+        own.syncing, received.syncing = own.count, received.count
         if self.catch_up and self.catch_up.awaits_sync:
             self._syncing_merge = self.catch_up
+        return own.here != own.count or received.here != received.count or bool(self._syncing_merge)
 
     def end_sync(self) -> None:
         own, received = self._own, self._received
@@ -423,8 +429,9 @@ class Replica:
         return self.save(entry, urgent=isinstance(entry, Marks))  # which end a merge
 
     def _take(self, fact: Fact, facts: _Facts, leeway: Leeway | None) -> LinkOrder | None:
-        facts.count += 1
         kind, book = type(fact), self.book
+        if kind is not OrderArchived:
+            facts.count += 1
         if kind in _UNWATCHED or (type(fact) is Acked and not (fact.settled or fact.cursor.lost)):
             is_urgent = False
         else:

@@ -118,7 +118,7 @@ class Coverage:
         self._alarms = alarms
         self._time_ms = time_ms
         self._marked_at = self._asked_at = -NEVER
-        self._marked_facts = 0, 0
+        self._marked_changes = (0, 0), 0
         self._owes_mark = False
         self._has_skipped = True  # whether any news has gone uncopied since the last mark
         self._offset_ms = -NEVER  # of the lead's calendar from this node's clock, at most
@@ -197,7 +197,7 @@ class Coverage:
         """Returns whether the link may have something to send."""
         if self._news:
             self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
-        is_busy = self._replica.facts != self._marked_facts
+        is_busy = self._changes() != self._marked_changes
         has_jumped = (
             self._book.leads and abs(self._time_ms(now) - self.latest_ms(now)) > _TOLERANCE_MS
         )
@@ -301,7 +301,10 @@ class Coverage:
         offset_ms = mark.ms + passage_ms - now // MS
         self._offset_ms = max(self._offset_ms, offset_ms) if passage_ms else offset_ms
         mark.taken_at = self._marked_at = now
-        self._marked_facts = self._replica.facts
+        self._marked_changes = self._changes()
+
+    def _changes(self) -> tuple[tuple[int, int], int]:
+        return self._replica.facts, self._book.filed_through
 
     # Without the peer
 
