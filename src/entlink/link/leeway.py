@@ -1,7 +1,8 @@
-"""How long a measured order's step may wait for a sync that the node would make anyway.
+"""The steps that wait for others while a node sheds load, so that they need no wake-up of their own.
 
-Measured pairs do not decay, and a node that sheds load syncs often. So a batch or a seal shares the
-next sync, for a small part of the order's spare time. Nobody hears of it before that sync.
+Measured pairs do not decay, and such a node syncs often. So a batch or a seal shares the next sync,
+for a small part of the order's spare time. So does the second copy of any order's fulfilment.
+Nobody hears of a step before that sync.
 """
 
 from entlink.link.end import End
@@ -9,6 +10,7 @@ from entlink.link.history import deadlines, rules
 from entlink.link.history.replica import Leeway
 from entlink.model.limits import WINDOW
 from entlink.model.time import MS
+from entlink.wire.records import Decided
 
 _LONGEST_NS = 250 * MS
 _SHORTEST_NS = 10 * MS
@@ -17,6 +19,10 @@ _PARTS = 8
 """The last batch and the seal each wait at both ends, which leaves over half of the spare time."""
 _RESERVE_NS, _RESERVED_STEPS = 200 * MS, 8
 """No step waits within this time of the deadline, plus so many slow syncs and round trips."""
+_STORED_VERDICT_NS = 100 * MS
+"""A stored order's receiver may hear so much later that it is fulfilled."""
+_ORDINARY_SYNC_NS = 10 * MS
+"""A verdict with a leeway leaves its node only after the first sync, so that must not be slow."""
 
 
 def leeway_of(end: End, name: str, now: int) -> Leeway | None:
@@ -34,6 +40,18 @@ def leeway_of(end: End, name: str, now: int) -> Leeway | None:
     spare_ns = deadlines.remaining_ns(order, now) - _RESERVE_NS - _RESERVED_STEPS * step_ns
     ns = min(spare_ns // _PARTS, _LONGEST_NS)
     return Leeway(ns, now + ns) if ns >= _SHORTEST_NS else None
+
+
+def leeway_of_verdict(end: End, decided: Decided, now: int) -> Leeway | None:
+    """It is only for the receiver's disk. The holder's node syncs a verdict at once."""
+    if not sheds_load(end) or decided.verdict.state != "fulfilled":
+        return None
+    if (order := end.book.open.get(decided.name)) is None or not order.stored:
+        return leeway_of(end, decided.name, now)
+    is_plain = order.terms.round is None and not (order.standing or end.replica.is_alone)
+    if not is_plain or end.host.load.syncs.delay.usual_ns > _ORDINARY_SYNC_NS:
+        return None
+    return Leeway(_STORED_VERDICT_NS, now + _STORED_VERDICT_NS)
 
 
 def sheds_load(end: End) -> bool:

@@ -8,8 +8,8 @@ from functools import partial
 from entlink.link import recovery
 from entlink.link.end import End
 from entlink.link.history.entries import Removed
-from entlink.link.history.replica import SERVING, Leeway
-from entlink.link.leeway import leeway_of
+from entlink.link.history.replica import SERVING
+from entlink.link.leeway import leeway_of_verdict
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.model.slot import HANDOVER_LIMIT_NS
@@ -65,13 +65,10 @@ class Steps:
 
     def decide(self, order: LinkOrder, decided: Decided, now: int) -> None:
         """Publish the verdict of the order's holder. Only the second disk may take its time."""
-        order = self._replica.publish_step(decided, self._leeway(decided, now)) or order
+        leeway = leeway_of_verdict(self._end, decided, now)
+        order = self._replica.publish_step(decided, leeway) or order
         self._end.host.log.hurry()
         self._decided(order, now)
-
-    def _leeway(self, decided: Decided, now: int) -> Leeway | None:
-        is_fulfilled = decided.verdict.state == "fulfilled"
-        return leeway_of(self._end, decided.name, now) if is_fulfilled else None
 
     def _on_news(self, fact: Fact, now: int) -> None:
         if (order := self._replica.receive(fact)) and not order.is_flat:
@@ -110,7 +107,7 @@ class Steps:
             self._end.changed(order, now)
 
     def on_decided(self, decided: Decided, now: int) -> None:
-        if order := self._replica.receive(decided, self._leeway(decided, now)):
+        if order := self._replica.receive(decided, leeway_of_verdict(self._end, decided, now)):
             self._decided(order, now)
 
     def _decided(self, order: LinkOrder, now: int) -> None:

@@ -308,14 +308,18 @@ class Replica:
         return order
 
     def fold(
-        self, order: LinkOrder, fact: Accepted | Acked | Decided, pace: Pace | None = None
+        self,
+        order: LinkOrder,
+        fact: Accepted | Acked | Decided,
+        pace: Pace | None = None,
+        leeway: Leeway | None = None,
     ) -> None:
         """For a flat order, this is `publish`, or with no `pace` it is `receive`."""
         facts = self._received if pace is None else self._own
         if pace is not None:
             self._channel.send(fact, pace)
         facts.count += 1
-        is_urgent = type(fact) is Decided and self._watch(fact, facts)
+        is_urgent = type(fact) is Decided and self._watch(fact, facts, leeway)
         if type(fact) is Acked:
             rules.apply_flat(order.record, fact)
         else:

@@ -14,6 +14,7 @@ tests/link/test_flat_path.py holds them to that.
 """
 
 from entlink.link.end import End
+from entlink.link.leeway import leeway_of_verdict
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.link.steps import Steps
@@ -118,7 +119,9 @@ class FlatPath(metaclass=Slotted):
         after_us = self._verdicts.count(order, holder, said, _FULFILLED, now)
         self._verdicts.unrecorded[order.name] = [holder]
         decided = Decided(order.name, _FULFILLED, after_us)
-        self._replica.fold(order, decided, self._replica.with_sync())
+        leeway = leeway_of_verdict(self._end, decided, now)
+        self._replica.fold(order, decided, _LATER if leeway else self._replica.with_sync(), leeway)
+        self._end.host.log.hurry()
         return True
 
     def _on_decided(self, decided: Decided, now: int) -> None:
@@ -127,7 +130,7 @@ class FlatPath(metaclass=Slotted):
         if not (order and is_due) or order.record.verdict or decided.verdict != _FULFILLED:
             self._steps.on_decided(decided, now)
             return
-        self._replica.fold(order, decided)
+        self._replica.fold(order, decided, None, leeway_of_verdict(self._end, decided, now))
         self._end.watch.forget(order)
 
     def fulfilled(self, order: LinkOrder, now: int) -> None:
