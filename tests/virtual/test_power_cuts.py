@@ -10,7 +10,7 @@ from entlink.lab.audit import records
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
-from entlink.link import leeway
+from entlink.link.ration import Ration
 from entlink.model.orders import Terms
 from tests.support.disks import states
 from tests.support.tickets import PEER, PROMPT, with_a_book
@@ -115,5 +115,5 @@ def test_what_a_client_was_told_outlives_a_power_cut(kind, fates, node):
 @pytest.mark.parametrize("fates", FATES)
 @pytest.mark.parametrize("kind", ["brief", "measured"])
 def test_it_does_so_too_while_steps_wait_to_share_a_sync(kind, fates, node, monkeypatch):
-    monkeypatch.setattr(leeway, "sheds_load", lambda _: True)
+    monkeypatch.setattr(Ration, "sheds_load", True)
     test_what_a_client_was_told_outlives_a_power_cut(kind, fates, node)

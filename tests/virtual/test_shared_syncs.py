@@ -6,6 +6,7 @@ from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.link import leeway
+from entlink.link.ration import Ration
 from entlink.model.time import MS, US
 from tests.support.disks import ENDS
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
@@ -17,7 +18,7 @@ QUICK = link(success_prob=3e-3)
 
 @pytest.fixture
 def shedding(monkeypatch):
-    monkeypatch.setattr(leeway, "sheds_load", lambda _: True)
+    monkeypatch.setattr(Ration, "sheds_load", True)
 
 
 def syncs(cluster):

@@ -369,7 +369,8 @@ class End(metaclass=Slotted):
         self.watch.forget(order.name)
         self.want_arm(order.record.opened, now)
         if order.side == records.REQUESTER and not self.leads:
-            self.peer.send(peer.Shared(order.name), _TWICE)
+            pace = Pace.LATER if self.ration.sheds_load else _TWICE  # A herald says as much.
+            self.peer.send(peer.Shared(order.name), pace)
         if order.is_flat:
             self.applications.shared(order, now)
         else:

@@ -27,7 +27,7 @@ _ORDINARY_SYNC_NS = 10 * MS
 
 def leeway_of(end: End, name: str, now: int) -> Leeway | None:
     """Without one, the step is synced at once."""
-    if not sheds_load(end):
+    if not end.ration.sheds_load:
         return None
     if (order := end.book.open.get(name)) is None or order.stored:
         return None
@@ -44,7 +44,7 @@ def leeway_of(end: End, name: str, now: int) -> Leeway | None:
 
 def leeway_of_verdict(end: End, decided: Decided, now: int) -> Leeway | None:
     """It is only for the receiver's disk. The holder's node syncs a verdict at once."""
-    if not sheds_load(end) or decided.verdict.state != "fulfilled":
+    if not end.ration.sheds_load or decided.verdict.state != "fulfilled":
         return None
     if (order := end.book.open.get(decided.name)) is None or not order.stored:
         return leeway_of(end, decided.name, now)
@@ -52,7 +52,3 @@ def leeway_of_verdict(end: End, decided: Decided, now: int) -> Leeway | None:
     if not is_plain or end.host.load.syncs.delay.usual_ns > _ORDINARY_SYNC_NS:
         return None
     return Leeway(_STORED_VERDICT_NS, now + _STORED_VERDICT_NS)
-
-
-def sheds_load(end: End) -> bool:
-    return bool(end.host.load.strain.gap_ns or end.ration.theirs.gap_ns)

@@ -59,6 +59,11 @@ class Ration:
         gap_ns, delay_ns = max(own.gap_ns, theirs.gap_ns), max(own.delay_ns, theirs.delay_ns)
         return Strain(gap_ns, delay_ns, waits, was_late, 0, max(own.stalls, theirs.stalls))
 
+    @property
+    def sheds_load(self) -> bool:
+        """Whether flows take turns at either end."""
+        return bool(self._load.strain.gap_ns or self.theirs.gap_ns)
+
     def new_session(self) -> None:
         self.peer_says(CALM, self.calmed_at)
         self._told = CALM
