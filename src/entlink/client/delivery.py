@@ -32,7 +32,6 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     _hold_ns: int = 0
     _reports_gap: bool = False  # The application is told of positions that it is moved past.
     _release_by: int = 0  # By then the application should have released what it last took.
-    _last_ack_can_wait: bool = False  # The node has said so of the receiver's last pairs.
     _overdue_since: int = NEVER  # The holder found then that it had not run at its deadline.
     _displaced: bool = False  # Another client has taken this one's place.
     _if_gone: str | None = None  # The holder must have let go, or have had this lifeline.
@@ -108,13 +107,12 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     def _hand_over(self, now: int) -> Block:
         """Deliver the next pairs in line, which must not have expired."""
         stream = self.stream
-        acknowledged, pairs = stream.acknowledged, stream.waiting[0]
+        acknowledged = stream.acknowledged
         block = stream.deliver(now)
         if not self._keeps:
             self.voids.block_given(stream.reported)
         elif 0 < (hold_ns := self._hold_ns) <= SHORT_HOLD_NS:
             self._release_by = now + hold_ns + RELEASE_SLACK_NS
-            self._last_ack_can_wait = type(pairs) is wire.StoredPairs and pairs.ack_can_wait
         elif hold_ns:
             self._out.hold(block, now + hold_ns)
         self._out.events.append(events.PairsReported(now, self, block))
@@ -255,5 +253,4 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
                 ack.submitted = self._request.submitted if self._request else None
             unawaited = self._release_by > now and not lost
             completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
-            can_wait = unawaited and (self._last_ack_can_wait or not completes)
-            self._out.send(ack, self._release_by if can_wait else 0)
+            self._out.send(ack, self._release_by if unawaited and not completes else 0)

@@ -38,7 +38,6 @@ from entlink.link.usage.coverage import Coverage
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
-from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.names import link_name
 from entlink.model.orders import Reason
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
@@ -55,8 +54,6 @@ _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _TWICE = Pace.TWICE
 _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
-_AMPLE_NS = 100 * MS
-"""With this much left after its hold, an order's end can wait for the receiver's release."""
 
 
 class End(metaclass=Slotted):
@@ -263,7 +260,7 @@ class End(metaclass=Slotted):
         order, now = hold.order, hold.since
         self.qubits.after_herald(hold)
         self.grants.after_herald(order, hold.herald)
-        self.watch.heralded(hold, self.grants, now)
+        self.watch.heralded(order, self.grants, now)
         self.role.heralded(order, hold, now)
 
     def settle(self, now: int) -> int:
@@ -462,7 +459,6 @@ class End(metaclass=Slotted):
             order, grant = bound
             hold = self.qubits.hold(order, grant, order.heralded, herald, is_kept, now)
             hold.limit -= early_ns
-            hold.ack_can_wait = self.ration.sheds_load and _has_time_for_its_hold(order, now)
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
                 order.inflate()
@@ -528,12 +524,3 @@ class End(metaclass=Slotted):
             if slot := self.grants.arm(stamp):
                 self.watch.armed(slot, self.grants, self.clock.at_least(now), now)
         self.to_arm.clear()
-
-
-def _has_time_for_its_hold(order: LinkOrder, now: int) -> bool:
-    """Whether a plain order has all its pairs, and would end in good time even after their hold."""
-    terms = order.terms
-    if order.heralded < terms.pairs or not 0 < order.hold_ns <= SHORT_HOLD_NS:
-        return False
-    is_plain = terms.round is None and not (order.standing or terms.use_within_ms)
-    return is_plain and deadlines.remaining_ns(order, now) > order.hold_ns + _AMPLE_NS

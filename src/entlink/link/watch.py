@@ -6,7 +6,6 @@ copies are lost, whatever should have followed is late, and a probe repairs the 
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
-from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import Replica
 from entlink.link.load import Load
 from entlink.link.order import LinkOrder
@@ -61,9 +60,8 @@ class Watch(metaclass=Slotted):
             self._read_every_ns = every_ns
             self._alarms[alarm] = min(self._alarms.get(alarm, NEVER), now + every_ns)
 
-    def heralded(self, hold: Hold, grants: Grants, now: int) -> None:
+    def heralded(self, order: LinkOrder, grants: Grants, now: int) -> None:
         """After a grant's last herald comes the other application's acknowledgement, or verdict."""
-        order = hold.order
         if not grants.queue:
             self._alarms.pop((self._read_clock, grants), None)
         if order.fenced and order.fenced.position == order.heralded:
@@ -71,7 +69,7 @@ class Watch(metaclass=Slotted):
                 hold_ns = order.hold_ns  # A verdict may wait for a release.
                 self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 5 * MS, now)
             elif order.far_cursor.through < order.heralded:
-                self._expect(order, order.hold_ns * hold.ack_can_wait + MS, now)
+                self._expect(order, MS, now)
 
     def forget(self, owed: _Owed) -> None:
         if self._since.pop(owed, 0):

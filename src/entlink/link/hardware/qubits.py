@@ -53,8 +53,6 @@ class Hold(Struct, eq=False):
     """Whether the device has been sent `Keep`."""
     sent_to: str = ""
     """The one client that may hand the pairs over. Until there is one, nobody can use them."""
-    ack_can_wait: bool = False
-    """The receiver's acknowledgement completes the order, but may come with its release."""
     taken_at: int = NEVER
     """When the application said that it has the pairs."""
     clock: int = 0

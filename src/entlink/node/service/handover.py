@@ -48,8 +48,6 @@ def stored_pairs(
         None,
         fidelities,
     )
-    if hold.ack_can_wait and hold.order.side == RECEIVER:
-        pairs.ack_can_wait = True
     if terms.use_within_ms:
         pairs.heralded = clock.at_least(end.clock.local_before(hold.herald.bound_at))
     if turn := hold.herald.turn:

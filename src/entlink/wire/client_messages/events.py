@@ -166,8 +166,6 @@ class StoredPairs(_Pairs):
     """Of a leg: its holder has chosen the round, and the set comes again with a new limit."""
     early: bool = False
     """Of a chosen set: it is not yet this receiver's turn. The set comes again when it is."""
-    ack_can_wait: bool = False
-    """To a receiver: the `ack` of these last pairs may go with their `release`, after the hold."""
 
 
 class MeasuredPairs(_Pairs):
