@@ -113,7 +113,7 @@ def test_what_a_client_was_told_outlives_a_power_cut(kind, fates, node):
 
 @pytest.mark.parametrize("node", "ab")
 @pytest.mark.parametrize("fates", FATES)
-@pytest.mark.parametrize("kind", ["brief", "measured"])
+@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind != "standing"])
 def test_it_does_so_too_while_steps_wait_to_share_a_sync(kind, fates, node, monkeypatch):
     monkeypatch.setattr(Ration, "sheds_load", True)
     test_what_a_client_was_told_outlives_a_power_cut(kind, fates, node)
