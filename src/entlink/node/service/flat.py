@@ -5,7 +5,7 @@ order's step does just what the general review would find to be missing.
 
     it is shared         tell its client, and arm its grant
     a client has pairs   tell the peer, and say `complete` once the receiver has them all
-    it is fulfilled      tell the peer, and sync its record
+    it is fulfilled      tell the peer, and sync its record, at the peer perhaps after a leeway
     that is safe         tell both clients, and archive the order
 
 A step that finds anything else passes its input to the general machinery, which *inflates* the
