@@ -599,6 +599,7 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 
 ## Overload
 
+- [A node refused a burst for an overload that had ended two seconds before](old-price-refuses-a-burst.md)
 - [After a full machine, a lead kept an application's old lag](full-machine-leaves-lead-a-stale-lag.md)
 A node is short of CPU, or one client costs it too much.
 

@@ -180,3 +180,17 @@ def test_a_burst_of_other_work_leaves_no_hole_one_gap_later():
                 capacity.spend(8 * MS, now)
                 begun[now // (SECOND // 2)] += 1
     assert min(begun[half] for half in range(16, 26)) > 0.8 * begun[13] > 190
+
+
+def test_what_was_booked_at_an_old_overload_s_price_shrinks_with_that_price():
+    capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+    for now in range(SECOND, 4 * SECOND, 20 * MS):
+        capacity.watch(now)
+        capacity.ask(1, now)
+        capacity.begin()
+        capacity.spend(20 * MS, now)
+    later = 7 * SECOND
+    assert capacity.wait_ns(1, later) - capacity.wait_ns(0, later) > 15 * MS
+    for _ in range(6):
+        capacity.book(1, later)
+    assert capacity.wait_ns(0, later) < 0

@@ -86,6 +86,7 @@ class Capacity:
             ahead_ns = 0
         elif ahead_ns > self._aims.burst_ns / 2 and 1.5 * ahead_ns > self._burst_ns():
             self.watch(now)
+            ahead_ns = cells[_BOOKED_TO] - now
         cells[_BOOKED_TO] = now + ahead_ns + ends * cells[_PRICE]
 
     def watch(self, now: int) -> None:
@@ -96,6 +97,9 @@ class Capacity:
         cells = self.cells
         if (calm_ns := now - cells[WATCHED_TO]) >= 0:
             faded = calm_ns / (calm_ns + _FORGETTING_NS) if cells[_NAME] else 1
+            if cells[_PRICE] > self._guess_ns:  # The last orders have booked an old spell's price.
+                ahead_ns = max(cells[_BOOKED_TO] - now, 0)
+                cells[_BOOKED_TO] = now + ahead_ns * self._guess_ns / cells[_PRICE]
             cells[_COST] += (self._guess_ns - cells[_COST]) * faded
             cells[_PLACE] = cells[_PRICE] = cells[_COST] = min(cells[_COST], self._guess_ns)
             cells[_ALLOWED] += (self._aims.first_share - cells[_ALLOWED]) * faded
