@@ -2,7 +2,7 @@
 
 **The problem.** A stored order took about 20 wake-ups of nodes, and the aim was 14. [Syncs that wake nobody](quiet-syncs.md) had saved turns but no CPU time, as their work only moved.
 So we looked for steps whose work goes away with them. **Three such changes take about 6% off the nodes' CPU time while they shed load, and a third off their syncs.**
-An order with one hand-over on a ticket now takes about 14 wake-ups. The metro's mix takes 18 to 19, so it still misses the aim.
+In the virtual cluster, an order with one hand-over then takes 14.7 turns in place of 16.7. The metro's mix takes 18 to 19, so **the aim is missed.**
 
 ## The ledger
 

@@ -599,10 +599,10 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 
 ## Overload
 
-- [A node refused a burst for an overload that had ended two seconds before](old-price-refuses-a-burst.md)
-- [After a full machine, a lead kept an application's old lag](full-machine-leaves-lead-a-stale-lag.md)
 A node is short of CPU, or one client costs it too much.
 
+- [A node refused a burst for an overload that had ended two seconds before](old-price-refuses-a-burst.md)
+- [After a full machine, a lead kept an application's old lag](full-machine-leaves-lead-a-stale-lag.md)
 - [Thousands of ticket books stopped a link, and then its tickets](many-books-stop-a-link.md)
 - [An application's patterns stalled a node at each new sender](accept-patterns-stall.md)
 - [A hub that falls behind calls its links down, and fulfils almost nothing](busy-lead-says-link-down.md)

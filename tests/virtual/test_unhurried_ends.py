@@ -64,7 +64,7 @@ def test_an_order_takes_one_sync_and_few_wake_ups(shedding):
     cluster = busy_ring()
     cost = cost_of(cluster, lambda: order_around_a_ring(cluster, 40))
     assert cost.syncs / 120 <= 1.15
-    assert cost.node_turns / 120 <= 15.5  # It counts a second pass after some syncs.
+    assert cost.node_turns / 120 <= 15.3
 
 
 def test_no_peer_is_told_that_an_archiving_is_synced(monkeypatch):
