@@ -1,4 +1,4 @@
-"""The steps that wait for others while a node sheds load, so that they need no wake-up of their own.
+"""The steps that wait to share a sync while a node sheds load.
 
 Measured pairs do not decay, and such a node syncs often. So a batch or a seal shares the next sync,
 for a small part of the order's spare time. So does the second copy of any order's fulfilment.
