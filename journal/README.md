@@ -57,6 +57,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The figures after windows and the work on CPU time](figures-with-windows.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The country on separate machines](country.md)
+- [Version 0.7.0 on hosts that are short of CPU](busy-hosts.md)
 - [What tickets, the flat path and one pace gained together](figures-with-tickets.md)
 - [IDs that a client makes up](made-up-ids.md)
 - [Restarts, copies and crowds](restarts-copies-and-crowds.md)
