@@ -30,6 +30,16 @@ Two things made the nodes' queues worse than they had to be.
 
 At half of the size on 16 cores, the first three changes took load 4 from 58% to 83%, and load 8 from 1,440 to 2,424 orders a second, in one pair each. Five later runs at load 4 gave 68 to 82%.
 
+The final code then ran in turn with 0.6.0 on 32 cores, whose host was busy. A cell has the orders a second, with the withheld CPU seconds in brackets. Those differ so much that no ratio is sure.
+
+| | Load 4, of 4,820 offered | Load 8 |
+|---|---|---|
+| 0.6.0 | 18 (132); 2,592 (13); 2,630 (13) | 529 (56); 4 (107); 2,483 (3) |
+| Now | 1,393 (59); 3,614 (6); 3,569 (3) | 3,076 (18); 2,341 (35); 2,965 (29) |
+| Now, without the library's repeats | | 3,596 (0); 1,926 (34); 1,575 (44) |
+
+**Load 4 misses its target,** with 74 to 75% in the quieter runs, and 81% in the one earlier run that had nothing withheld. Load 8 had no quiet run with the final code, so its target is not shown. All of the final code's audits were clean.
+
 The host's withheld time matters more than any of these. With 18 to 32 CPU seconds withheld from a run of 8 s, load 4 fulfilled 37 to 56% in every version.
 
 ## What did not help
