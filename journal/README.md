@@ -100,7 +100,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [What admission costs, and what is left](plain-orders.md)
 - [Chances when the host withholds CPU time](withheld-time.md)
 - [A full machine on a real disk](busy-disk.md)
-- [Writers on CPUs of their own](writers-apart.md)
+- [Writers on a few CPUs](writers-apart.md)
 - [Why `fleeting`, `bright` and check 5.5 fell short](floors-traced.md)
 - [How long a set takes to gather](gathering-times.md)
 - [Rules for tunable links](tunable-links.md)
