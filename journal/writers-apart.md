@@ -107,6 +107,15 @@ We built none of these. The writers and the disk's interrupts take 4.5% of the b
 | Frames that never span two pages | Two pages go in one request, so it saves none. |
 | Asynchronous calls in place of the thread | A write that changes a file's time may block its caller, and [a stalled disk must not freeze a node](one-writer.md). |
 
+## Against 0.6.0
+
+These ran in turn for 8 s on 32 cores. The newer commit also has other changes, such as fewer syncs. Every audit was clean. **The ratio is 1.17, and the target is 1.5.**
+
+| | Orders a second | Kept, % | Applications late at p99, ms | Withheld, CPU seconds |
+|---|---|---|---|---|
+| 5ab01d3d | 2,094; 2,467; 2,271 | 98.44; 98.77; 98.72 | 9; 7; 8 | 8; 4; 7 |
+| 0d23c838 | 2,585; 2,676; 2,668 | 99.34; **99.26**; 99.31 | 3; 5; 4 | 3; 2; 3 |
+
 ## What stands in the way
 
 A full machine still has 4 to 6 of its 32 CPUs idle. A higher limit of lateness fills two of them for 4% more orders, and doubles the failures.
