@@ -104,3 +104,32 @@ These are single runs of 5ab01d3d, of 6 s, on a third such machine. The last col
 `tidewater --load 10` fulfilled 2,948 orders a second there, or 650 while the host withheld 36% of the CPU time.
 
 **The last conclusion above was half wrong.** A tenth fewer runs made each run 8% longer. To move a step into another turn saves next to nothing, so an order needs fewer steps, or steps that are not cold Python.
+
+## On a real disk, before the work on its syncs
+
+`tidewater --load 10` ran for 8 s with seed 4711 on 32 cores, three times for 0.6.0 and for the code with its fixes (bc539345), in turn. The links allow 3,938 orders a second, as counted above. No audit found a violation.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| Orders a second | 1,884; 2,215; 2,272 | 2,055; 2,341; 2,222 |
+| The limit, over the median | 1.8 | 1.8 |
+| Kept, % | 98.92; 97.94; 98.26 | 99.31; 99.22; 99.30 |
+| Failed, and stated | 165, 134; 372, 299; 322, 253 | 114, 132; 147, 190; 126, 149 |
+| Withheld by the host, % | 7.1; 1.9; 3.4 | 4.0; 0.7; 1.9 |
+
+So the [loss of a fifth](cost-of-the-fixes-to-0.6.0.md#the-full-machine-again) that we had put down to the fixes does not show at this load on a quiet host. The rest is of the last run of each, and leaves out the orders of the first second.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| A set's whole wait at p50, p90 and p99, ms | 66, 125, 176 | 63, 117, 173 |
+| Of that: until the answer | 5.4, 20, 60 | 4.0, 13, 48 |
+| until the last pair | 54, 105, 163 | 54, 107, 164 |
+| until the outcome | 1.7, 7.9, 28 | 1.3, 4.6, 14 |
+| Refused for `cpu`, % | 49 | 53 |
+| CPUs in user code, in the kernel, waiting for the disk and idle, % | 53, 19, 3.5, 20 | 50, 18, 2.7, 25 |
+| Nodes running and queued, cores | 15.2 and 37 | 14.0 and 23 |
+| Their runs for an order, and µs each | 23.8, 280 | 23.6, 266 |
+| Their writers running and queued, cores | 1.1 and 4.2 | 1.2 and 3.5 |
+| Stations, applications and recorders, cores | 3.0, 3.5, 0.7 | 2.8, 3.4, 0.8 |
+
+The slowest 1% of the sets spent 171 of their 181 ms waiting for photons, so the tail is not the machine's. The machine both works and waits: over twenty nodes queue while a quarter of the CPUs idle.
