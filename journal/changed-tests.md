@@ -686,3 +686,4 @@ The first two tests of tests/virtual/test_open_bills.py now fail only if the sta
 - `node-memory-rises.py` passes only if six nodes are level for four minutes, where two had to be for one.
 - `test_every_port_follows_the_base_port` takes the first free base, and not a random one.
 - `test_a_call_that_waited_in_vain_is_listed_as_refused` lets its call end as `Unanswered` too.
+- `test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_lease` demands the end of the old copy before the served link, and not after it.

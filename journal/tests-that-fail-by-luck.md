@@ -10,6 +10,11 @@ The helper `await_link` took `noisy` for ready. One test and a copy of the helpe
 
 There is now one helper. It waits while the link is untested, and fails at once if test pairs show noise. On a link of 220 pairs a second, the test failed 3 of 3 times before, and passed 3 of 3 after.
 
+## A link that was ready on its old host
+
+`test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_lease` had an order refused as `link_down` in one run of the suite. It waited for the link as soon as etcd had the move, while the old copy of the node still ran.
+By our reading it saw that copy's link ready, and ordered during the change. It now first waits for the old copy to end, which it demanded afterwards before.
+
 ## The runs
 
 Each had 12 workers on 16 CPUs, with a load of 35 to 130, and its folders in memory. A preloaded library injected the stalls.

@@ -89,8 +89,8 @@ def test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_le
     assert rules.obstacles(site.latest, site.board.notices()) == {}
     cut_off_from(A)
     eventually(lambda: site.latest.nodes["c"].host == SPARE)
+    eventually(lambda: not site.running[C].pids())  # Until then, its copy may seem to serve.
     await_link(site.first, "b", "c")
-    eventually(lambda: not site.running[C].pids())
 
 
 def test_a_paused_host_wakes_up_as_the_standby(make_site):
