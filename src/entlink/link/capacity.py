@@ -46,7 +46,8 @@ _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
 _CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, EXPECTS_BUSY_DISK)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
-_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
+import os
+_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, float(os.environ.get("X_DPL", 3))
 _MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _FULL_LOAD, _LEAST_LOAD = 0.95, 0.6
@@ -59,6 +60,16 @@ _EXCESS_NS, _LULL_NS = 50 * MS, 150 * MS
 _GRACE_NS, _LARGEST_BURST_NS = 100 * MS, 500 * MS
 """A new excess may be one burst. Until it is so old or so large, it only waits in line."""
 WIDEST_GAP_NS = 16 * SECOND
+
+
+import os
+_F = {}
+X = lambda n, d=0: float(os.environ.get("X_" + n, d))
+_FIXED, _AIM = X("LATE"), X("AIM")
+def trace(*a):
+    if d := os.environ.get("X_TRACE"):
+        f = _F.get(os.getpid()) or _F.setdefault(os.getpid(), os.open(f"{d}/{os.getpid()}.t", os.O_WRONLY | os.O_CREAT | os.O_APPEND))
+        os.write(f, (" ".join(map(str, a)) + "\n").encode())
 
 
 class Capacity:
@@ -194,6 +205,12 @@ class Capacity:
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight
         full_ns = BUSY_DISK_LATE_NS if cells[EXPECTS_BUSY_DISK] else aims.late_ns
+        if aims is MACHINE:
+            full_ns = _FIXED * US or full_ns
+            if _AIM:
+                long = cells[-3] / (cells[-8] + cells[-11] + 200) * 2
+                full_ns = min(max(aims.late_ns * (_AIM / (long + 1e-5)) ** 0.35, 600 * US), 1400 * US)
+            trace("C", now, cells[_LATE], cells[_SHARE], cells[_ALLOWED], cells[_COST], cells[_PRICE], cells[_RATE] * 1e9, cells[_DELAY], cells[_CALENDAR_TO] - now)
         error = max(cells[_LATE] / full_ns, 1 / _MOST_ERROR)
         # Withheld CPU time makes even an idle process late, but only a full one gets ever later.
         least = aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)

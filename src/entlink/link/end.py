@@ -271,7 +271,9 @@ class End(metaclass=Slotted):
             if self.unnoted:
                 self.note_herald()
         while self._unnoted_delays:
-            self.herald_delays.add(self._unnoted_delays.pop(0), now)
+            self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
+            late_ns = delay_ns - self.hardware.station.rtt_ns // 2
+            self.host.load.hand_overs.heralded(late_ns, self.host.node, self.link, now)
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from entlink._native import RepeatBudget
 from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, Capacity
-from entlink.link.stalls import ENDED_AT, StallMeter
+from entlink.link.hand_overs import STALLED_AT, HandOvers
 from entlink.model.delays import STALL_NS, Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -73,7 +73,7 @@ class Load(metaclass=Slotted):
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = self._machine = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._capacities = [self._own]
-        self._meter = StallMeter(Machine(1, 1, self._own.cells))
+        self.hand_overs = HandOvers(Machine(1, 1, self._own.cells))
         self._part = 1.0  # the weight of this node's timers among the machine's
         self._nodes_per_core = 1.0
         self._is_watching = self._was_late = self._is_excused = False
@@ -86,7 +86,7 @@ class Load(metaclass=Slotted):
 
     def share(self, machine: Machine) -> None:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
-        self._meter = StallMeter(machine)
+        self.hand_overs = HandOvers(machine)
         if machine.cores < 1:
             self._machine = Capacity(MACHINE, machine.cores * machine.nodes, machine.cells)
             self._capacities, self._nodes_per_core = [self._own, self._machine], 1 / machine.cores
@@ -121,9 +121,8 @@ class Load(metaclass=Slotted):
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
-        # Until a node's first order, its late timers may be the work of starting.
-        if (late_ns > STALL_NS or self._meter.cells[ENDED_AT]) and self._asked_at > -NEVER:
-            self._meter.timer_ran(late_ns, now - self._timed_at, now)
+        if late_ns > STALL_NS:
+            self.hand_overs.timer_ran_late(now)
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         if self.look(now):
             self._own.timer_ran(late_ns, min(spans, 0.25))
@@ -147,7 +146,7 @@ class Load(metaclass=Slotted):
     def order_came(self, ticket: Ticket, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for that."""
         self._asked_at = now
-        if self._meter.cells[ENDED_AT] or self.strain.stalls.part:
+        if self.hand_overs.cells[STALLED_AT] or self.strain.stalls.part:
             self.review_stalls(now)
         if self._probes:
             self._sample_at = min(self._sample_at, now + _PROBE_EVERY_NS)
@@ -161,7 +160,7 @@ class Load(metaclass=Slotted):
         return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
 
     def review_stalls(self, now: int) -> None:
-        if self._meter.review(now):
+        if self.hand_overs.review(now):
             self._restate(self.strain.waits)
 
     def _overdraft_ns(self, is_own: bool, saved_turns: float, now: int) -> int:
@@ -304,6 +303,6 @@ class Load(metaclass=Slotted):
 
     def _restate(self, waits: Delay) -> None:
         name = self._machine.name if self._machine is not self._own else 0
-        late, stalls = self._was_late, self._meter.stalls
+        late, stalls = self._was_late, self.hand_overs.stalls
         self.strain, own = (Strain(*each, waits, late, name, stalls) for each in self._paces)
         self.own_strain = own if own != self.own_strain else self.own_strain

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from entlink.link.capacity import WIDEST_GAP_NS
 from entlink.link.load import CALM, SAVED_TURNS, Load, gaps_of
-from entlink.model.delays import slower
+from entlink.model.delays import Stalls, slower
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import too_busy
@@ -57,7 +57,8 @@ class Ration:
             return own
         waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
         gap_ns, delay_ns = max(own.gap_ns, theirs.gap_ns), max(own.delay_ns, theirs.delay_ns)
-        return Strain(gap_ns, delay_ns, waits, was_late, 0, max(own.stalls, theirs.stalls))
+        stalls = Stalls(*map(max, own.stalls, theirs.stalls))
+        return Strain(gap_ns, delay_ns, waits, was_late, 0, stalls)
 
     @property
     def sheds_load(self) -> bool:

@@ -5,6 +5,7 @@ from array import array
 from bisect import bisect_left
 from collections.abc import Sequence
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -16,6 +17,7 @@ SOUND_SYNC_NS = 2 * MS
 """A disk that is this quick is not to blame, even if all other steps are quicker."""
 STALL_NS = 4 * MS
 """A shorter wait for a CPU is a part of the usual delays."""
+STALL_LENGTHS_NS = tuple(STALL_NS << octave for octave in range(6))
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _STEPS = [0, *(int(STEP**power) for power in range(192))]
@@ -52,25 +54,43 @@ def slower(one: Delay, other: Delay) -> Delay:
     return one if one[1] >= other[1] else Delay(one[0], other[1])
 
 
-def pooled(own: Delay, machine_ns: int) -> Delay:
+def pooled(own: Delay, machine_ns: int, h: int = 1) -> Delay:
     """On a full machine all steps wait alike, so a step's few samples count only if they stand out.
 
     `machine_ns` is how long one in ten waits there, or 0 if the machine is not full.
     """
-    return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2, machine_ns)
+    return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2 // h, machine_ns // h)
 
 
 class Stalls(NamedTuple):
-    """For this part of the time a hand-over would wait for over `STALL_NS`, by so much more."""
+    """The parts of a machine's hand-overs that stall for longer than each of `STALL_LENGTHS_NS`."""
 
     part: float = 0
-    mean_ns: int = 0
+    over_8_ms: float = 0
+    over_16_ms: float = 0
+    over_32_ms: float = 0
+    over_64_ms: float = 0
+    over_128_ms: float = 0
 
     def later_than(self, ns: float) -> float:
-        return self.part and self.part * math.exp(min(STALL_NS - ns, 0) / self.mean_ns)
+        """Between two lengths, and beyond the last, the part falls as a power of the length."""
+        if ns <= STALL_NS or not self.part:
+            return self.part
+        octaves = math.log2(ns / STALL_NS)
+        n = min(int(octaves), len(self) - 2)
+        return self[n] * math.pow(self[n + 1] / self[n], octaves - n)
 
     def exceeded_by(self, chance: float) -> float:
-        return STALL_NS + self.mean_ns * math.log(self.part / chance) if self.part > chance else 0
+        for ns, (more, fewer) in zip(STALL_LENGTHS_NS, pairwise(self), strict=False):
+            if more > chance >= fewer:
+                return ns * 2 ** math.log(more / chance, more / fewer)
+        return STALL_LENGTHS_NS[-1] * (self.part > chance)
+
+    def without(self, delay: Delay) -> Delay:
+        """A link's few samples may have met a stall or two, which would then count twice."""
+        if STALL_NS < delay.slow_ns < self.exceeded_by(self.part / 20) and delay.slow_ns > 2 * delay.usual_ns:
+            return Delay(min(delay.usual_ns, STALL_NS // 2), STALL_NS)
+        return delay
 
 
 class Lag(NamedTuple):

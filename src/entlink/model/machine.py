@@ -3,8 +3,8 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, STALL_CELLS = 23, 8
-SHARED_CELLS = CAPACITY_CELLS + STALL_CELLS
+CAPACITY_CELLS, RECORD_CELLS = 23, 16
+SHARED_CELLS = CAPACITY_CELLS + RECORD_CELLS
 EXPECTS_BUSY_DISK = CAPACITY_CELLS - 1
 """The supervisor writes this cell, and the nodes write all others."""
 

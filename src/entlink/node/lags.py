@@ -10,7 +10,7 @@ from operator import attrgetter
 from typing import Protocol
 
 from entlink.link.load import Load
-from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
+from entlink.model.delays import ONE_WAY, STALL_NS, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 
@@ -129,6 +129,8 @@ class Lags:
         else:
             state.slow_since = min(state.slow_since, now)
             state.retime_at = now + state.distrust_ns(now)
+        if after_ns > STALL_NS:
+            self._load.hand_overs.taken(after_ns - state.taking.delay.usual_ns)
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
 from entlink.model.brevity import is_brief
-from entlink.model.delays import Delays
+from entlink.model.delays import STALL_NS, Delays
 from entlink.model.orders import Terms
 from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
@@ -52,9 +52,8 @@ _HERALD_GAP_NS, _WORTH_SHARING = 3 * MS, 4
 NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
+import os; _W = float(os.environ.get("X_W", 200)); _B = float(os.environ.get("X_B", .5)); _P = float(os.environ.get("X_P", 60))
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
-_UNTRIED_NS = 3 * MS
-"""A few pings cannot rule out hand-overs of about this length."""
 _NEGLIGIBLE, _STALLED = 1e-4, 2e-3
 """Pairs wait for each other only while slow hand-overs, and stalls, cost so few of them."""
 _ACK_RIDES_NS = 25 * MS
@@ -101,9 +100,6 @@ class Plan:
     """A short order's opening and closing are means, and this is the spread of their sum."""
     closing_spread_ns: int = 0
     """So much sooner than usual the closing can be over."""
-    doubt: float = 0.0
-    """The risk of stalls where the CPU is short. The delays then allow for an unknown part of
-    that, so it lowers the stated chance and refuses no order."""
     alone: Work = field(init=False)
     may_hoard: bool = field(init=False)
     """A long order that renews its holds would keep the memory full, unless it is rationed."""
@@ -129,11 +125,6 @@ class Plan:
         """A stored pair can be bound for this long after its herald."""
         assert self.recipe is not None
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
-
-    @property
-    def untried_miss(self) -> float:
-        """The chance that an application whose pings were quick is too slow for such pairs."""
-        return math.exp(-self.recipe.life_ns / _UNTRIED_NS) if self.recipe else 0.0
 
     @property
     def taking_over_ns(self) -> int:
@@ -353,6 +344,15 @@ def _plan(
     is_batched = worth > TIGHT or delays.is_cpu_short
     patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
     patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
+    # A lone pair's hand-over ends early by its hold, unless the device has been asked to keep it.
+    lasts_ns = life_ns - min(terms.hold_ns // 2, life_ns // 8) * (at_once == 1)
+    if _W and delays.is_cpu_short and not is_set:
+        batch = min(terms.pairs, max(int(link.qubits * _B), 1))
+        def cost(ns: int) -> float:
+            late = max(hand_over.later_than(life_ns - ns), stalls.later_than(lasts_ns - ns))
+            return _heralds(source, terms.pairs, batch, ns) * (1 + _W * late)
+        most = min(_P * MS, usable_ns * 7 // 8, terms.deadline_ns // 3)
+        patience_ns = max(min((int(most * n // 6) for n in range(7)), key=cost), least_patience_ns(source))
     # A short order may have a narrow margin, within which a full memory always has an old pair.
     is_fresh = worth == EASY or delays.opening.usual_ns or stalled_ns > margin_ns
     fresh_ns = 0 if is_fresh else usable_ns
@@ -387,18 +387,16 @@ def _plan(
     heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
     grants, lost = math.ceil(terms.pairs / grant), 0.0
     if stalls.part:  # One stall can hold up several heralds.
-        # Most of the processes have just run, if the pairs are ready when the order comes.
-        ready = (1 - law.risk(0, 0, math.inf)) * (keeps_warm and worth > TIGHT)
-        lost = lost_to_stalls(stalls, source, batch, usable_ns, life_ns) * (1 - ready / 2)
+        lost = lost_to_stalls(stalls, source, batch, usable_ns, lasts_ns)
         lost = (lost + stalls.later_than(left_ns - law.left()[0])) * grants
-        stalls_met = terms.pairs / source.rate_beside(source.qubits / 2) / stalls.mean_ns
-        lost += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1)
+        stalls_met = terms.pairs / source.rate_beside(source.qubits / 2) / (2 * STALL_NS)
+        lost += stalls.later_than(lasts_ns - patience_ns) * min(stalls_met, heralds - 1)
     return Plan(
         source,
         terms.pairs,
         recipe,
         is_set,
-        min(miss * grants + late * heralds + lost * (not delays.is_cpu_short), 1.0),
+        min(miss * grants + late * heralds + lost, 1.0),
         kept_ns(terms, delays),
         opening_ns,
         closing_ns,
@@ -413,7 +411,6 @@ def _plan(
         worth=worth,
         spread_ns=spread_of_steps_ns,
         closing_spread_ns=delays.closing.spread_ns,
-        doubt=min(lost, 1.0) * delays.is_cpu_short,
     )
 
 

@@ -183,13 +183,8 @@ class Admissions:
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         is_of_this_epoch = epoch and record.opened >> STAMP_BITS == epoch.number
         is_troubled = self._epochs.findings.flickers or troubles.of_link(end, now)
-        if not (is_plain and is_of_this_epoch and record.chance) or is_troubled:
-            return
-        if reason == Reason.DEADLINE:
-            by_the_link = record.committed < record.ticket.terms.pairs
-        else:
-            by_the_link = self.timings.delays(record.ticket, now).herald.slow_ns > order.margin_ns
-        self._track_record.failed(record, end.clock.at_least(now), by_the_link=by_the_link)
+        if is_plain and is_of_this_epoch and record.chance and not is_troubled:
+            self._track_record.failed(record, end.clock.at_least(now))
 
     def bound_late(self, order: LinkOrder, herald: Herald, now: int) -> None:
         """This end has fenced the grant, or an acknowledgement has overtaken the herald."""
@@ -233,14 +228,13 @@ class Admissions:
                 reason = Reason.TOO_MANY_ORDERS
             elif reason is None and (quote := self._backlogs.objection(ticket, now)):
                 return quote
-        if reason:
-            return refusal(reason)
-        return self._track_record.objection(ticket, end.clock.at_least(now))
+        return refusal(reason) if reason else None
 
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
         warmth = self.policy.queue.warmth
+        job.doubt = self._track_record.risk(ticket, link_now)
         judge = self.policy.quote if request.holder is None else self.policy.admit
         quote = self._guarded(ticket, now, judge, job, link_now)
         self._follow_warmth(warmth)
@@ -248,14 +242,12 @@ class Admissions:
             self._waiting[job] = request
             self._watch_the_waiting()
         elif quote.reason:
-            self._pass_on(request, job, quote, now)
+            self._pass_on(request, job, self._track_record.refused(ticket, quote, link_now), now)
+        elif request.holder is None:
+            self._answer(ticket, quote, now)
         else:
-            is_order = request.holder is not None
-            chance = self._track_record.stated(ticket, quote.chance, link_now, is_admitted=is_order)
-            if request.holder is None:
-                self._answer(ticket, Quote(chance), now)
-            else:
-                self._admit(request, request.holder, job, chance, link_now, now)
+            self._track_record.admitted(ticket, quote.chance, link_now)
+            self._admit(request, request.holder, job, quote.chance, link_now, now)
 
     def _follow_warmth(self, before: Warmth) -> None:
         if (warmth := self.policy.queue.warmth) != before:

@@ -48,6 +48,11 @@ SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
 
 
+from entlink.link.capacity import X
+_H = int(X('H', 2))
+_WAITS, _CLIP = X('WAITS'), X('CLIP', 1)
+
+
 class Timings:
     def __init__(self, end: End) -> None:
         self.short_orders = ShortOrders()
@@ -113,14 +118,17 @@ class Timings:
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
-        if is_stalling := with_stalls and strain.waits.slow_ns:
+        is_stalling = with_stalls and strain.waits.slow_ns
+        if is_stalling and (_WAITS or 2 * strain.waits.usual_ns > strain.waits.slow_ns):
             herald = slower(herald, strain.waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         taking, overstay = slower(own.taking, far.taking), slower(own.overstay, far.overstay)
+        if _CLIP and (stalls := strain.stalls).part:
+            herald, taking = stalls.without(herald), stalls.without(taking)
         if full_ns := strain.delay_ns:
-            herald, taking = pooled(herald, full_ns), pooled(taking, full_ns)
+            herald, taking = pooled(herald, full_ns, _H), pooled(taking, full_ns, _H)
             overstay = pooled(overstay, 2 * full_ns)
         delays = Delays(
             herald,

@@ -7,10 +7,12 @@ have made up for it. Each pair of applications has its own, so a faulty one harm
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from entlink.link.lead.short_orders import applications_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.records import Record, Ticket
 
 _FORGIVEN = 1.5
@@ -19,8 +21,9 @@ _ORDERS = 64
 """A debt is spread over this many orders."""
 _TOGETHER = 3
 """Orders that were open together may fail for one cause, and count as at most so many."""
-_MOST, _REST_NS = 8, 3 * SECOND // 2
-"""Beyond this debt the confidence is not met. Each failure then stops the orders for so long."""
+_MOST = 8
+_REST_NS = 3 * SECOND // 2
+"""A debt that has its orders refused is made up for by time, at so much for each failure."""
 _MEMORY_NS = 300 * SECOND
 _REMEMBERED = 1024
 
@@ -31,7 +34,7 @@ class _Debt:
     failed_at: int = 0
     """This time is on the link's clock."""
     together: int = 0
-    rests_until: int = 0
+    rests_since: int = NEVER
 
     @property
     def risk(self) -> float:
@@ -48,8 +51,8 @@ class TrackRecord:
         self._counted.put(record.opened, None, now)
         self._counted.forget_before(now - _MEMORY_NS)
 
-    def failed(self, record: Record, now: int, *, by_the_link: bool) -> None:
-        """Count a failure once. If an application's own lateness caused it, it stops no orders."""
+    def failed(self, record: Record, now: int) -> None:
+        """Count a failure once."""
         if record.opened in self._counted:
             return
         self.excuse(record, now)
@@ -58,28 +61,33 @@ class TrackRecord:
         if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
             debt.failed_at, debt.together = now, 0
         debt.together += 1
-        debt.failures += debt.together <= _TOGETHER
-        if by_the_link and debt.failures > _MOST:
-            debt.rests_until = now + _REST_NS
-        debt.failures = min(debt.failures, _MOST)
+        debt.failures = min(debt.failures + (debt.together <= _TOGETHER), _MOST)
         self._debts.put(key, debt, now)
 
-    def objection(self, ticket: Ticket, now: int) -> Quote | None:
-        debt = self._debt(ticket, now)
-        if not (debt and 0 < debt.rests_until - now <= _REST_NS):
-            return None
-        if (chance := 1 - debt.risk) >= ticket.terms.confidence:
-            return None
-        retry_ms = (debt.rests_until - now) // MS + 1.0
-        return Quote(chance, Reason.OVERLOADED, retry_ms, cause=Cause.DELAY)
-
-    def stated(self, ticket: Ticket, forecast: float, now: int, *, is_admitted: bool) -> float:
-        """The chance to state. It is never below the confidence for which the order gets in."""
+    def risk(self, ticket: Ticket, now: int) -> float:
+        """What the order's applications add to the risk that the link forecasts."""
         if (debt := self._debt(ticket, now)) is None:
-            return forecast
-        chance = min(max(forecast * (1 - debt.risk), ticket.terms.confidence), forecast)
-        debt.failures = max(debt.failures - (1 - chance) * is_admitted, 0)
-        return chance
+            return 0.0
+        if debt.rests_since < now:
+            debt.failures = max(debt.failures - (now - debt.rests_since) / _REST_NS, 0)
+            debt.rests_since = now
+        return debt.risk
+
+    def admitted(self, ticket: Ticket, chance: float, now: int) -> None:
+        if debt := self._debt(ticket, now):
+            debt.failures, debt.rests_since = max(debt.failures - (1 - chance), 0), NEVER
+
+    def refused(self, ticket: Ticket, quote: Quote, now: int) -> Quote:
+        """A refusal that is due to the debt names it, and says when it will be small enough."""
+        debt, confidence = self._debt(ticket, now), ticket.terms.confidence
+        if not (debt and quote.chance < confidence <= quote.chance / (1 - debt.risk)):
+            return quote
+        debt.rests_since = now
+        if quote.cause is not Cause.COLD and 1 - debt.risk >= confidence:
+            return quote
+        excess = (1 - debt.risk) * (confidence / quote.chance - 1)
+        retry_ms = excess * _ORDERS * _REST_NS // MS + 1.0
+        return replace(quote, reason=Reason.OVERLOADED, retry_after_ms=retry_ms, cause=Cause.DELAY)
 
     def _debt(self, ticket: Ticket, now: int) -> _Debt | None:
         """A standing order's chance is a share of its periods, and has no part in this."""
