@@ -687,3 +687,11 @@ The first two tests of tests/virtual/test_open_bills.py now fail only if the sta
 - `test_every_port_follows_the_base_port` takes the first free base, and not a random one.
 - `test_a_call_that_waited_in_vain_is_listed_as_refused` lets its call end as `Unanswered` too.
 - `test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_lease` demands the end of the old copy before the served link, and not after it.
+
+## One record of hand-overs
+
+These changes have had no second reader.
+
+- tests/link/test_hand_overs.py replaces test_stall_meter.py, whose subject is gone. Its test that nodes which start together are no spell has no successor.
+- `test_a_machine_that_misses_hand_overs_is_full_at_less_lateness` replaces the test of the limit beside a busy disk. The tests of the supervisor's guess at such a disk went with that guess.
+- Four budgets of bytecodes rose by 50 to 100, for the checks of each herald and order.

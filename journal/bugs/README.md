@@ -997,6 +997,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 
 - [The audit excused what the promises do not](audit-excused-unfair-shares.md)
 - [The audit passed false chances on a full machine](audit-passes-false-chances-on-a-full-machine.md)
+- [A full machine raised its chances to the orders' confidence](full-machine-raises-its-chances.md)
 - [The audit judged no order's fairness while a fault slowed the disks](audit-judges-nothing-on-slow-disks.md)
 - [A report had five times the physical capacity fulfilled](capacity-above-one.md)
 - [A test of damaged files sometimes damaged nothing](damage-test-raced-the-archive.md)

@@ -8,7 +8,7 @@ from statistics import fmean
 import pytest
 
 from entlink.link.capacity import MACHINE, PROCESS, Capacity
-from entlink.model.machine import EXPECTS_BUSY_DISK, SHARED_CELLS
+from entlink.model.machine import SHARED_CELLS
 from entlink.model.time import MS, SECOND, US
 
 CORES = 8
@@ -63,12 +63,13 @@ def test_a_machine_learns_how_much_of_it_the_nodes_can_have(cost_us, usable):
     assert 0.75 < sum(begun[2:]) / 3 / most < 1
 
 
-@pytest.mark.parametrize(("has_busy_disk", "least_us", "most_us"), [(0, 950, 1200), (1, 550, 800)])
-def test_a_machine_with_a_busy_disk_is_full_at_less_lateness(has_busy_disk, least_us, most_us):
+@pytest.mark.parametrize(("misses_per_s", "least_us", "most_us"), [(0, 1250, 1500), (20, 550, 800)])
+def test_a_machine_that_misses_hand_overs_is_full_at_less_lateness(misses_per_s, least_us, most_us):
     capacity, waits_ns, used = machine(), [], deque([0], maxlen=100)
-    capacity.cells[EXPECTS_BUSY_DISK] = has_busy_disk
 
     def lateness(capacity, _):
+        if len(waits_ns) * misses_per_s % 1000 < misses_per_s:
+            capacity.missed()
         share = sum(used) / len(used) / MS / CORES
         waits_ns.append(int(MS * share / (1.01 - share)))  # as in a queue
         capacity.timer_ran(waits_ns[-1], 1 / 30)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.model.delays import Delay, Delays
+from entlink.model.delays import Delay, Delays, Stalls
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
 from entlink.policy.margins import EASY, FAIR
@@ -26,3 +26,19 @@ def test_only_a_set_with_time_to_spare_outlasts_a_stall(deadline_ms, confidence,
     terms = Terms("keep", 8, 0.9, deadline_ms, together=True, confidence=confidence)
     margin_ns = plan_for(calibration, 1.0, terms, QUICK, worth).recipe.margin_ns
     assert margin_ns > 7 * MS if is_wide else margin_ns < 4 * MS
+
+
+FULL = Delays(Delay(1650 * US, 3300 * US), Delay(1650 * US, 3300 * US), is_cpu_short=True)
+ONE_BY_ONE = Terms("keep", 8, 0.9, 200, hold_ms=5)
+
+
+@pytest.mark.parametrize(("decay_ms", "least_ms"), [(260, 5), (345, 12), (780, 40)])
+def test_lone_pairs_share_heralds_on_a_full_machine(decay_ms, least_ms):
+    plan = plan_for(link(qubits=16, decay_ms=decay_ms).calibration, 1.0, ONE_BY_ONE, FULL, FAIR)
+    assert plan.recipe.patience_ns > least_ms * MS
+    assert plan.miss < 0.01
+
+
+def test_a_full_machines_stalls_count_in_full():
+    stalling = FULL._replace(stalls=Stalls(0.6, 0.4, 0.2, 0.05, 0.005, 5e-4))
+    assert plan_for(link(decay_ms=260).calibration, 1.0, ONE_BY_ONE, stalling, FAIR).miss > 0.1

@@ -7,7 +7,6 @@ from contextlib import closing
 
 import pytest
 
-from entlink.model.machine import EXPECTS_BUSY_DISK
 from entlink.model.time import NEVER
 from entlink.runtime import linux
 from entlink.runtime.io.loop import Loop
@@ -103,7 +102,6 @@ def test_writers_keep_to_a_few_cpus_while_the_disk_is_busy(cpus, disks_cpu, writ
     machine.run(0.25, [0.7] * cpus, writes_a_cpu=600, disks_cpu=disks_cpu)
     assert [{*machine.writers[pid]} for pid in nodes] == [writers_cpus] * 200
     assert machine.confined == {} and machine.affinity.cpus_beside_nodes == list(range(cpus))
-    assert machine.affinity.expects_busy_disk == (cpus >= 16)
     machine.run(10, [0.35] * cpus, writes_a_cpu=100, disks_cpu=0)
     assert [{*machine.writers[pid]} for pid in nodes] == [writers_cpus] * 200
 
@@ -120,7 +118,7 @@ def test_writers_get_every_cpu_again(busy, writes_a_cpu):
 def test_writers_are_left_alone_unless_both_the_machine_and_its_disk_are_busy(busy, writes_a_cpu):
     machine = large_machine(60, 16)
     machine.run(5, [busy] * 16, writes_a_cpu)
-    assert machine.writers == {} and machine.affinity.expects_busy_disk == (busy < 0.4)
+    assert machine.writers == {}
 
 
 def test_a_writer_that_starts_later_joins_the_others():
@@ -210,17 +208,6 @@ def test_parts_are_not_pinned_if_unwanted_or_under_a_quota(
     with closing(Loop()) as loop:
         fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=pin)
         assert (fleet.tend() != NEVER) == reviewed
-
-
-@pytest.mark.parametrize("is_busy", [False, True])
-def test_the_nodes_are_told_of_a_busy_disk(tmp_path, monkeypatch, is_busy):
-    monkeypatch.setattr(linux, "cpu_quota", lambda: math.inf)
-    with closing(Loop()) as loop:
-        fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=True)
-        fleet._affinity.expects_busy_disk = is_busy  # A first review only takes readings.
-        fleet._gauge[EXPECTS_BUSY_DISK] = not is_busy
-        fleet.tend()
-        assert fleet._gauge[EXPECTS_BUSY_DISK] == is_busy
 
 
 STARTS_A_THREAD_AND_A_WORKER = """

@@ -56,7 +56,7 @@ def test_orders_fail_as_seldom_as_stated_whatever_becomes_of_the_cpus(turn_slow)
         assert_failures_as_stated(offer(cluster, 30, for_s=2))
 
 
-@fails_if("is_full", "a full machine raises its chances to the orders' confidence")
+@pytest.mark.parametrize("is_full", [False, True])
 def test_the_audit_finds_the_chances_of_a_crowded_machine_true(is_full):
     links = [link(f"n{n}", f"n{n + 1}", decay_ms=260) for n in range(24)]
     for life in range(4 if is_full else 1):

@@ -10,7 +10,7 @@ from collections.abc import MutableSequence
 from typing import NamedTuple
 
 from entlink.model.delays import coarse
-from entlink.model.machine import EXPECTS_BUSY_DISK
+from entlink.model.machine import CAPACITY_CELLS
 from entlink.model.time import MS, SECOND, US
 
 
@@ -35,19 +35,17 @@ class Aims(NamedTuple):
 
 PROCESS = Aims(1500 * US, 0.3, 0.4, 0.95, 20 * MS, 2500 * US, 1, 0)
 MACHINE = Aims(1100 * US, 0.25, 0, 0.5, 10 * MS, 7 * MS, 2, 300 * MS)
-BUSY_DISK_LATE_NS = 700 * US
-"""A busy disk leaves the CPUs unevenly loaded, so the same mean lateness has far more long waits.
-
-journal/busy-disk.md has the measurements.
-"""
+_MISSES_AIMED_AT, _PER_MISS, _LEAST_LIMIT, _MOST_LIMIT = 0.002, 0.97, 0.6, 1.3
+"""The same mean lateness can hide few long waits or many, as beside a busy disk. So the limit of
+lateness moves, between these parts of `Aims.late_ns`, until that part of the orders miss their
+hand-overs. journal/one-record.md has the measurements."""
 
 _NAME, WATCHED_TO, _EXCUSED_TO, _REVIEWED_AT, _CPU, _ORDERS, _SHARE, _RATE, _LATE = range(9)
 _ALLOWED, _COST, _PRICE, _BOOKED_TO, _TIMERS, _LATELY, _DELAY = range(9, 16)
-_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE = range(16, EXPECTS_BUSY_DISK)
+_CALENDAR_TO, _GAPS, _FULL_SINCE, _FULL_TO, _HAS_GAP, _PLACE, _LIMIT = range(16, CAPACITY_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS, _FOLLOWING_NS = 20 * MS, 60 * MS, 100 * MS
 _WATCH_NS, _LEARNING_NS, _FORGETTING_NS = SECOND, 2500 * MS, 5 * SECOND
-import os
-_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, float(os.environ.get("X_DPL", 3))
+_GENTLY, _SWAMPED, _MOST_ERROR, _DELAY_PER_LATENESS = 0.15, 1.5, 8, 3
 _MOST_COST_NS, _FEW_CORES = 24 * MS, 4
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _FULL_LOAD, _LEAST_LOAD = 0.95, 0.6
@@ -62,16 +60,6 @@ _GRACE_NS, _LARGEST_BURST_NS = 100 * MS, 500 * MS
 WIDEST_GAP_NS = 16 * SECOND
 
 
-import os
-_F = {}
-X = lambda n, d=0: float(os.environ.get("X_" + n, d))
-_FIXED, _AIM = X("LATE"), X("AIM")
-def trace(*a):
-    if d := os.environ.get("X_TRACE"):
-        f = _F.get(os.getpid()) or _F.setdefault(os.getpid(), os.open(f"{d}/{os.getpid()}.t", os.O_WRONLY | os.O_CREAT | os.O_APPEND))
-        os.write(f, (" ".join(map(str, a)) + "\n").encode())
-
-
 class Capacity:
     __slots__ = ("_aims", "_cores", "_guess_ns", "_most_cost_ns", "cells")
 
@@ -84,6 +72,7 @@ class Capacity:
         self._most_cost_ns = _MOST_COST_NS / aims.ends / min(cores, _FEW_CORES)
         if not cells[_COST]:
             cells[_PLACE] = cells[_PRICE] = cells[_COST] = self._guess_ns
+            cells[_LIMIT] = 1
 
     @property
     def name(self) -> int:
@@ -114,6 +103,7 @@ class Capacity:
             cells[_COST] += (self._guess_ns - cells[_COST]) * faded
             cells[_PLACE] = cells[_PRICE] = cells[_COST] = min(cells[_COST], self._guess_ns)
             cells[_ALLOWED] += (self._aims.first_share - cells[_ALLOWED]) * faded
+            cells[_LIMIT] += (1 - cells[_LIMIT]) * faded
             cells[_CPU] = cells[_ORDERS] = cells[_SHARE] = cells[_RATE] = cells[_TIMERS] = 0
             cells[_LATE] = 0
             cells[_NAME], cells[_REVIEWED_AT], cells[_GAPS] = cells[_NAME] or now, now, 1
@@ -137,6 +127,10 @@ class Capacity:
 
     def begin(self) -> None:
         self.cells[_ORDERS] += 1
+
+    def missed(self) -> None:
+        """An order has failed, as a hand-over came too late."""
+        self.cells[_LIMIT] = max(self.cells[_LIMIT] * _PER_MISS, _LEAST_LIMIT)
 
     def spend(self, cpu_ns: int, now: int) -> None:
         self.cells[_CPU] += cpu_ns
@@ -197,6 +191,8 @@ class Capacity:
     def _review(self, span_ns: float, now: int) -> None:
         cells, aims = self.cells, self._aims
         share, rate = min(cells[_CPU] / span_ns / self._cores, 1), cells[_ORDERS] / span_ns
+        allowed_misses = _MISSES_AIMED_AT * cells[_ORDERS] / aims.ends
+        cells[_LIMIT] = min(cells[_LIMIT] / _PER_MISS**allowed_misses, _MOST_LIMIT)
         cells[_REVIEWED_AT], cells[_CPU], cells[_ORDERS] = now, 0, 0
         if now - span_ns < cells[_EXCUSED_TO]:
             cells[_LATE] = 0
@@ -204,14 +200,7 @@ class Capacity:
         weight = span_ns / (span_ns + _WINDOW_NS)
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight
-        full_ns = BUSY_DISK_LATE_NS if cells[EXPECTS_BUSY_DISK] else aims.late_ns
-        if aims is MACHINE:
-            full_ns = _FIXED * US or full_ns
-            if _AIM:
-                long = cells[-3] / (cells[-8] + cells[-11] + 200) * 2
-                full_ns = min(max(aims.late_ns * (_AIM / (long + 1e-5)) ** 0.35, 600 * US), 1400 * US)
-            trace("C", now, cells[_LATE], cells[_SHARE], cells[_ALLOWED], cells[_COST], cells[_PRICE], cells[_RATE] * 1e9, cells[_DELAY], cells[_CALENDAR_TO] - now)
-        error = max(cells[_LATE] / full_ns, 1 / _MOST_ERROR)
+        error = max(cells[_LATE] / aims.late_ns / cells[_LIMIT], 1 / _MOST_ERROR)
         # Withheld CPU time makes even an idle process late, but only a full one gets ever later.
         least = aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)
         if cells[_SHARE] > least / 2:

@@ -10,6 +10,7 @@ from entlink.link.alarms import Alarms
 from entlink.link.archive_copy import ArchiveCopy
 from entlink.link.drain import LinkDrain
 from entlink.link.far_holds import FarHolds
+from entlink.link.hand_overs import STALLED_AT
 from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.fences import Fences
@@ -37,7 +38,7 @@ from entlink.link.usage.calendar import Calendar
 from entlink.link.usage.coverage import Coverage
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
-from entlink.model.delays import Samples
+from entlink.model.delays import STALL_NS, Samples
 from entlink.model.names import link_name
 from entlink.model.orders import Reason
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
@@ -272,8 +273,9 @@ class End(metaclass=Slotted):
                 self.note_herald()
         while self._unnoted_delays:
             self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
-            late_ns = delay_ns - self.hardware.station.rtt_ns // 2
-            self.host.load.hand_overs.heralded(late_ns, self.host.node, self.link, now)
+            if delay_ns > STALL_NS or self.host.load.hand_overs.cells[STALLED_AT]:
+                late_ns = delay_ns - self.hardware.station.rtt_ns
+                self.host.load.hand_overs.heralded(late_ns, self.host.node, self.link, now)
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)

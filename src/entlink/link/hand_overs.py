@@ -7,49 +7,62 @@ pool their hand-overs, made or missed. journal/one-record.md has the measurement
 import math
 from zlib import crc32
 
-from entlink.model.delays import STALL_LENGTHS_NS, STALL_NS, Stalls
+from entlink.model.delays import NO_STALLS, STALL_LENGTHS_NS, STALL_NS, Stalls
 from entlink.model.machine import RECORD_CELLS, Machine
 from entlink.model.slot import HANDOVER_LIMIT_NS
-from entlink.model.time import SECOND
-from entlink.link.capacity import X
+from entlink.model.time import MS, SECOND
 
 _CELLS = range(-RECORD_CELLS, 0)
-STALLED_AT, _LATE_AT, _NODE, _LINK, _IN_A_ROW, _SINCE = _CELLS[:6]
-_STALLS, _SPAN, _SEEN, _CREDIT, *_LONGER = _FADING = _CELLS[6:]
-_MEMORY_NS, _MEMORY_STALLS = X("MEM", 8) * SECOND, X("MEMS", 256)
-"""The figures rest on about so long a time, or on so many stalls."""
-_PAUSES = X("PAUSES", 1)
-"""So many stalls foretell nothing."""
-_OVERDUE, _LULL_NS = X("OVERDUE", 8), SECOND // 2
-"""A spell is over once so many stalls are overdue. With no hand-overs, that takes at least a lull."""
-_ENDS, _APPLICATIONS_SHARE = X("ENDS", 2), 2
-_SHARPNESS = X("SHARP", 4)
-"""The next stall will not be just as long as the last, so each also counts a little as a longer."""
+STALLED_AT, _LATE_AT, _NODE, _LINK, _SINCE, _FAILED, _STATED = _CELLS[:7]
+_STALLS, _SPAN, _SEEN, _CREDIT, *_LONGER = _FADING = _CELLS[7:]
+_MEMORY_NS, _MEMORY_STALLS = 8 * SECOND, 256
+"""The figures rest on at most about so long a time, or so many stalls."""
+_CALM_ONES = 100
+"""The record begins with so many punctual hand-overs, so that its first few do not decide all."""
+_GUESS_NS, _GUESS_SPAN_NS = 24 * MS, SECOND
+"""If two nodes' timers run late, an empty record begins with one stall of this length."""
+_OVERDUE, _LULL_NS = 8, SECOND // 2
+"""A spell is over once so many stalls are overdue, and the timers have had at least such a lull."""
+_ENDS, _APPLICATIONS_SHARE = 2, 2
+_SHARPNESS = 4
+"""The next stall will not be just as long as the last, so each also counts a little as longer."""
+_NEGLIGIBLE = 5e-4
+_BY_LUCK, _MOST_EXCESS = 2, 2
+"""Failures and stated risks are compared with so many added to each, and up to this ratio."""
 
 
 class HandOvers:
-    __slots__ = ("_is_shared", "cells", "links", "stalls")
+    __slots__ = ("_is_shared", "_late_at", "cells", "eased_at", "links", "stalls")
 
     def __init__(self, machine: Machine) -> None:
-        self.cells, self.stalls = machine.cells, Stalls()
+        self.cells, self.stalls = machine.cells, NO_STALLS
         self.links = 1
-        """How many the node has."""
-        self._is_shared = machine.nodes > 2
+        """How many this node has."""
+        self.eased_at = 0
+        """When an overload last ended. Its stalls are then not expected to return."""
+        self._is_shared, self._late_at = machine.nodes > 2, 0.0
 
     def heralded(self, late_ns: int, node: str, link: str, now: int) -> None:
-        """A node has read a herald so much later than is usual on its link."""
+        """A node has read a herald so much later than a round trip to the station would take."""
         cells = self.cells
-        if late_ns <= STALL_NS or self._is_local(node, link):
-            cells[_SINCE] += cells[STALLED_AT] > 0
+        is_for_cpu = cells[_LATE_AT] and now - cells[_LATE_AT] < _MEMORY_NS
+        if late_ns <= STALL_NS or not is_for_cpu or self._is_local(node, link, late_ns, now):
+            cells[_SINCE] += 1
             return
-        gap_ns = now - cells[STALLED_AT] if cells[STALLED_AT] else 0
-        if gap_ns > late_ns or not cells[STALLED_AT]:  # One stall can hold up many heralds.
+        gap_ns = max(now - cells[STALLED_AT], 0)  # Another node may have read the clock later.
+        if not cells[STALLED_AT] or gap_ns > _MEMORY_NS:
+            self._begin(1, 0, now)
+        elif gap_ns > late_ns:  # Otherwise it is the same stall, which has held up many heralds.
             fading = math.exp(-gap_ns / self._memory_ns() - 1 / _MEMORY_STALLS)
             for cell in _FADING:
                 cells[cell] *= fading
+            for cell in _FAILED, _STATED:
+                cells[cell] *= math.exp(-gap_ns / _MEMORY_NS)
             cells[_STALLS] += 1
             cells[_SPAN] += gap_ns
-            cells[STALLED_AT] = cells[_LATE_AT] = now
+            cells[STALLED_AT] = now
+        if not cells[_SEEN]:  # Only a guess has come before.
+            cells[_SPAN] = min(cells[_SPAN], gap_ns)
         cells[_SEEN] += cells[_SINCE] + 1
         cells[_SINCE] = 0
         cells[_CREDIT] += _APPLICATIONS_SHARE * late_ns
@@ -61,26 +74,47 @@ class HandOvers:
             self.cells[_CREDIT] -= late_ns
             self._count(late_ns)
 
+    def admitted(self, chance: float) -> None:
+        self.cells[_STATED] += 1 - chance
+
+    def failed(self) -> None:
+        """Stalls harm orders in more ways than plans know, so they then count for more."""
+        self.cells[_FAILED] += 1
+
     def timer_ran_late(self, now: int) -> None:
-        """If stalls have all orders refused, only the timers show that they go on."""
-        self.cells[_LATE_AT] = now
+        """Only late timers tell stalls from slow messages, which are each link's own matter.
+
+        They also show that the stalls go on, while those have all orders refused.
+        """
+        cells = self.cells
+        is_another = cells[_LATE_AT] not in (0, self._late_at) and now - cells[_LATE_AT] < SECOND
+        if is_another and self._is_shared and not cells[STALLED_AT]:
+            self._begin(2, _GUESS_SPAN_NS, now)
+            self._count(_GUESS_NS)
+        cells[_LATE_AT] = self._late_at = float(now)
 
     def review(self, now: int) -> bool:
-        """Returns whether `stalls` has changed by more than a wobble."""
-        cells, old = self.cells, self.stalls
-        stalled_at, late_at, _, _, _, since, count, span_ns, seen, _, *longer = cells[_CELLS[0] :]
-        left = math.exp(min(stalled_at - now, 0) / self._memory_ns())
-        is_lull = now - late_at > max(_LULL_NS, _OVERDUE * span_ns / count if count > 2 else _MEMORY_NS)
-        self.stalls = Stalls()
-        if is_lull or left < 0.01 or (count > 2 and since * count > 2 * _OVERDUE * seen):
-            for cell in _CELLS:
-                cells[cell] = 0
-        elif count > _PAUSES and seen * longer[-1]:  # Another node may be clearing the cells.
-            weight = _ENDS * (1 - _PAUSES / count) * left / (seen * left + since + 100)
+        """Returns whether `stalls` has changed by more than a wobble. One stall foretells none."""
+        cells, old = self.cells[_CELLS[0] :], self.stalls
+        stalled_at, late_at, _, _, since, failed, stated, count, span_ns, seen, _, *longer = cells
+        self.stalls = NO_STALLS
+        overdue_ns = _OVERDUE * span_ns / max(count - 1, 1) * (self.eased_at < stalled_at)
+        is_lull = now - max(late_at, stalled_at) > max(_LULL_NS, overdue_ns)
+        if now - stalled_at > _MEMORY_NS or (count > 1 and is_lull):
+            self._forget(STALLED_AT, _NODE, _LINK, *_FADING)
+        elif count > 1 and min(longer):  # Another node may be clearing the cells.
+            left = math.exp(min(stalled_at - now, 0) / self._memory_ns())
+            weight = _ENDS * (1 - 1 / count) * left / (seen * left + since + _CALM_ONES)
+            excess = (failed * left + _BY_LUCK) / (stated * left + _BY_LUCK)
+            weight *= min(max(excess, 1), _MOST_EXCESS) ** 2
             new = Stalls(*[min(each * weight, 1) for each in longer])
-            is_near = all(abs(a - b) < a / 4 + 2e-4 for a, b in zip(new, old, strict=True))
-            self.stalls = old if is_near else new
+            is_near = all(abs(a - b) < b / 3 + _NEGLIGIBLE for a, b in zip(new, old, strict=True))
+            self.stalls = old if is_near and old.part else new
         return self.stalls != old
+
+    def _begin(self, stalls: int, span_ns: int, now: int) -> None:
+        self._forget(_SINCE, _FAILED, _STATED, *_FADING)
+        self.cells[STALLED_AT], self.cells[_STALLS], self.cells[_SPAN] = now, stalls, span_ns
 
     def _memory_ns(self) -> float:
         """A spell that began a moment ago may be a burst, so the memory grows with the spell."""
@@ -93,11 +127,15 @@ class HandOvers:
         for cell, ns in zip(_LONGER, STALL_LENGTHS_NS, strict=True):
             self.cells[cell] += 1 / (1 + (ns / late_ns) ** _SHARPNESS) if ns > STALL_NS else 1
 
-    def _is_local(self, node: str, link: str) -> bool:
+    def _is_local(self, node: str, link: str, late_ns: int, now: int) -> bool:
         """The stalls of one node or link alone are not those of all the others."""
         cells, node_key, link_key = self.cells, crc32(node.encode()), crc32(link.encode())
-        is_again = cells[_LINK] == link_key and (self._is_shared or self.links > 1)
+        is_same_stall = now - cells[STALLED_AT] <= late_ns
+        is_again = cells[_LINK] == link_key and (self._is_shared or self.links > 1 or is_same_stall)
         is_again |= cells[_NODE] == node_key and self._is_shared
-        cells[_IN_A_ROW] = cells[_IN_A_ROW] + 1 if is_again else 1
         cells[_NODE], cells[_LINK] = node_key, link_key
-        return cells[_IN_A_ROW] > 2
+        return is_again
+
+    def _forget(self, *cells: int) -> None:
+        for cell in cells:
+            self.cells[cell] = 0

@@ -55,7 +55,7 @@ class Load(metaclass=Slotted):
     def __init__(self) -> None:
         self.strain = CALM
         self.own_strain = CALM
-        """This leaves out the machine's pace, which the machine's other nodes know."""
+        """This leaves out the machine's pace and stalls, which the machine's other nodes know."""
         self.budget = RepeatBudget()
         self.began_at = NEVER
         """When the node's gap rose from 0."""
@@ -121,7 +121,8 @@ class Load(metaclass=Slotted):
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
-        if late_ns > STALL_NS:
+        # Until a node's first order, its late timers may be the work of starting.
+        if late_ns > STALL_NS and self._asked_at > -NEVER:
             self.hand_overs.timer_ran_late(now)
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         if self.look(now):
@@ -158,6 +159,11 @@ class Load(metaclass=Slotted):
                 capacity.ask(gaps_of(ticket), now)
         self._follow_pace(now)
         return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
+
+    def order_failed(self, *, has_stalled: bool) -> None:
+        self.hand_overs.failed()
+        for capacity in self._capacities if has_stalled else ():
+            capacity.missed()
 
     def review_stalls(self, now: int) -> None:
         if self.hand_overs.review(now):
@@ -221,6 +227,8 @@ class Load(metaclass=Slotted):
             self.announce()
         elif old.delay_ns > 0 == delay_ns or self.own_strain.delay_ns > 0 == own[1]:
             self.announce()
+        if old.delay_ns > 0 == delay_ns:
+            self.hand_overs.eased_at = now
         self.began_at = min(self.began_at, now) if gap_ns else NEVER
         self.budget.patience_ns = _PATIENCE_PER_DELAY * delay_ns
         self._paces = (gap_ns, delay_ns), own[:2]
@@ -303,6 +311,7 @@ class Load(metaclass=Slotted):
 
     def _restate(self, waits: Delay) -> None:
         name = self._machine.name if self._machine is not self._own else 0
-        late, stalls = self._was_late, self.hand_overs.stalls
-        self.strain, own = (Strain(*each, waits, late, name, stalls) for each in self._paces)
+        (shared, own_pace), late = self._paces, self._was_late
+        self.strain = Strain(*shared, waits, late, name, self.hand_overs.stalls)
+        own = Strain(*own_pace, waits, late, name)
         self.own_strain = own if own != self.own_strain else self.own_strain

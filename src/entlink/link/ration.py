@@ -57,7 +57,7 @@ class Ration:
             return own
         waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
         gap_ns, delay_ns = max(own.gap_ns, theirs.gap_ns), max(own.delay_ns, theirs.delay_ns)
-        stalls = Stalls(*map(max, own.stalls, theirs.stalls))
+        stalls = Stalls(*map(max, own.stalls, theirs.stalls)) if theirs.stalls.part else own.stalls
         return Strain(gap_ns, delay_ns, waits, was_late, 0, stalls)
 
     @property

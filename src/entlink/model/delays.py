@@ -54,12 +54,12 @@ def slower(one: Delay, other: Delay) -> Delay:
     return one if one[1] >= other[1] else Delay(one[0], other[1])
 
 
-def pooled(own: Delay, machine_ns: int, h: int = 1) -> Delay:
+def pooled(own: Delay, machine_ns: int) -> Delay:
     """On a full machine all steps wait alike, so a step's few samples count only if they stand out.
 
     `machine_ns` is how long one in ten waits there, or 0 if the machine is not full.
     """
-    return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2 // h, machine_ns // h)
+    return own if own.usual_ns >= machine_ns else Delay(machine_ns // 2, machine_ns)
 
 
 class Stalls(NamedTuple):
@@ -88,9 +88,13 @@ class Stalls(NamedTuple):
 
     def without(self, delay: Delay) -> Delay:
         """A link's few samples may have met a stall or two, which would then count twice."""
-        if STALL_NS < delay.slow_ns < self.exceeded_by(self.part / 20) and delay.slow_ns > 2 * delay.usual_ns:
+        is_uneven = delay.slow_ns > max(STALL_NS, 2 * delay.usual_ns)
+        if is_uneven and delay.slow_ns < self.exceeded_by(self.part / 20):
             return Delay(min(delay.usual_ns, STALL_NS // 2), STALL_NS)
         return delay
+
+
+NO_STALLS = Stalls()
 
 
 class Lag(NamedTuple):
@@ -138,7 +142,7 @@ class Delays(NamedTuple):
     opening: Delay = Delay()
     closing: Delay = Delay()
     """For a short stored order, all that comes before and after its pairs. No disk has these."""
-    stalls: Stalls = Stalls()
+    stalls: Stalls = NO_STALLS
     """Nor has one these."""
 
     @property

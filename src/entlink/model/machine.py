@@ -3,10 +3,8 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, RECORD_CELLS = 23, 16
+CAPACITY_CELLS, RECORD_CELLS = 23, 17
 SHARED_CELLS = CAPACITY_CELLS + RECORD_CELLS
-EXPECTS_BUSY_DISK = CAPACITY_CELLS - 1
-"""The supervisor writes this cell, and the nodes write all others."""
 
 
 class Machine(NamedTuple):
@@ -14,7 +12,7 @@ class Machine(NamedTuple):
     """The node's share of it, up to one."""
     nodes: int
     cells: MutableSequence[float]
-    """The state of its nodes' capacity and stalls. An overwritten update does no harm."""
+    """The state of its nodes' capacity and hand-overs. An overwritten update does no harm."""
 
     @property
     def is_crowded(self) -> bool:

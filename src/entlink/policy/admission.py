@@ -51,6 +51,8 @@ _MOST_ALLOWANCE = 0.03
 SHORT_QUEUE = 3
 _IN_VAIN = 0.95
 """No job waits if the first in the queue is this sure to outlast its patience."""
+_TRIED_AFTER = 4
+"""The delays of a flow's applications are known once so many of its orders have ended."""
 _RISKY = 0.2
 """A job is risky if it would use up this part of the risk that its confidence allows."""
 
@@ -414,12 +416,11 @@ class Admission(Schedule):
         entry, changes = self._place(job, plan, flow, keep, now)
         if job.window and self.queue.entries and entry.risk > LEAST_RISK and job.starts is None:
             entry, changes = self._place_first(entry, keep, now) or (entry, changes)
-        handed_over = (1 - plan.miss) * (1 - job.doubt)
-        chance = (1 - entry.risk) * handed_over
+        chance = (1 - entry.risk) * (1 - plan.miss)
         if chance < confidence:
             if entry.kept_ns:
                 late = self.queue.forecast(job, plan, entry.rank, 0, now).risk
-                chance = (1 - late) * handed_over
+                chance = (1 - late) * (1 - plan.miss)
             cause = Cause.QUEUE if chance < confidence else Cause.RESERVE
             return Judgement(min(chance, MOST_CONFIDENT), cause, entry)
 
@@ -433,8 +434,11 @@ class Admission(Schedule):
         wanted += is_passed and shares.blame.of(flow) > 0
         if job.starts is not None:
             wanted = starts.allowance(entry)
-        entry.allowance = max(min(wanted, spare := chance - confidence), 0)
-        chance = min(confidence + (spare - entry.allowance), MOST_CONFIDENT)
+        entry.allowance = max(min(wanted, chance - confidence), 0)
+        spare = chance - confidence - entry.allowance
+        if flow.ended < _TRIED_AFTER:  # This refuses no order, as only orders can settle the doubt.
+            spare -= min(chance * plan.untried_miss, spare)
+        chance = min(confidence + spare, MOST_CONFIDENT)
         if is_free:
             return Judgement(chance, None, entry, changes)
         if takes_the_reserve(self, entry, now):

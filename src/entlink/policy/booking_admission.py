@@ -55,7 +55,7 @@ def _judge(
     free, limit = max(1 - own - others, 1e-9), _limit(job, plan, starts)
     holds = queue.holds(now, len(queue.entries))
     time = measured_work(plan.source.faster(free), job.remaining, holds).time
-    chance = min((1 - risk(*time, limit)) * (1 - job.doubt), MOST_CONFIDENT) if limit > 0 else 0.0
+    chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
     if chance < job.terms.confidence or not chance:
         return Judgement(chance, Cause.QUEUE)
     part = job.remaining / plan.source.rate_beside(0) / limit

@@ -44,8 +44,6 @@ class Job(Struct, eq=False):
     """The operator's on the flow. They bind only a new job."""
     app_id: int = 0
     """It tells the flow's application from a namesake."""
-    doubt: float = 0.0
-    """The risk that its applications' recent failures add to the forecast."""
     period: int = 0
     """A standing order's first period that may yet be served."""
 
@@ -102,7 +100,7 @@ class Job(Struct, eq=False):
         job = Job(
             self.flow, self.weight, terms, deadline, terms.pairs, self.delays, limits=self.limits
         )
-        job.app_id, job.doubt = self.app_id, self.doubt
+        job.app_id = self.app_id
         return job if terms.start_ms is None else job.timed("", submitted + terms.start_ns)
 
     def timed(self, name: str, starts: int) -> "Job":

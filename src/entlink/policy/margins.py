@@ -21,7 +21,6 @@ not get in at all, on a full link, to an order that is short of time, and on a b
 NARROW = TIGHT, SCANT, BARE
 """An order's own chance is highest at one of these. Where pairs are scarce, it falls off fast."""
 CALM_LOAD = 0.35
-import os; _L = int(os.environ.get('X_L', 2000)); _S = int(os.environ.get('X_S', 0))
 MOST_CONFIDENT = 0.999
 """No chance is stated as higher. What a forecast does not need of the rest is its allowance."""
 GRANT_PAIRS = 256
@@ -99,8 +98,9 @@ def margin(
     slowing /= mean_ns + kept_ns(terms, delays) * at_once / link.qubits
     balance = max(slowing / near_end, 1 / at_once)
     margin_ns = hand_over.exceeded_by(balance / worth)
-    dear = max(worth, (_L if at_once == 1 else _S) * (worth > BARE))
-    if (stalled_ns := delays.stalls.exceeded_by(balance / dear)) > margin_ns:
+    # Lone pairs lose little to a wider margin, however busy their link is.
+    stall_worth = max(worth, FAIR) if at_once == 1 and worth > BARE else worth
+    if (stalled_ns := delays.stalls.exceeded_by(balance / stall_worth)) > margin_ns:
         margin_ns = max(margin_ns, min(stalled_ns, _safest(delays.stalls, source, terms, life_ns)))
     # Halves from under an earlier cut-off can be near their end, however long this one is.
     margin_ns = max(margin_ns, min(hand_over.exceeded_by(max(1 / worth, 1e-3)), life_ns / 50))
@@ -144,7 +144,7 @@ def _safest(stalls: Stalls, source: Emitters, terms: Terms, life_ns: int) -> int
         lost = lost_to_stalls(stalls, source, batch, life_ns - margin_ns, life_ns)
         return lost + 2 * law.risk(terms.deadline_ns - terms.start_ns)
 
-    return min((life_ns // 16, life_ns // 8, life_ns // 5, life_ns // 3, life_ns // 2), key=risk)
+    return min((life_ns // part for part in (16, 8, 5, 3, 2)), key=risk)
 
 
 @lru_cache(maxsize=256)

@@ -46,16 +46,21 @@ from entlink.policy.service import (
 from entlink.policy.tuning import fastest
 
 BATCH_WAIT_NS = 30 * MS
-"""On a calm link or a full machine, one-by-one pairs wait this long to share a herald."""
+"""On a calm link, one-by-one pairs wait this long to share a herald."""
 _HERALD_GAP_NS, _WORTH_SHARING = 3 * MS, 4
 """On any link they wait this long, if so many come meanwhile. A herald for each would swamp it."""
 NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
-import os; _W = float(os.environ.get("X_W", 200)); _B = float(os.environ.get("X_B", .5)); _P = float(os.environ.get("X_P", 60))
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
+_UNTRIED_NS = 3 * MS
+"""A few pings cannot rule out hand-overs of about this length."""
 _NEGLIGIBLE, _STALLED = 1e-4, 2e-3
 """Pairs wait for each other only while slow hand-overs, and stalls, cost so few of them."""
+_STEPS_IN_HAND_OVERS = 3
+"""From its admission to its verdict, an order is open to stalls as long as so many hand-overs."""
+_HERALDS_PER_FAILURE = 200
+"""A full machine would rather have so many more heralds than one more failed order."""
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -125,6 +130,11 @@ class Plan:
         """A stored pair can be bound for this long after its herald."""
         assert self.recipe is not None
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
+
+    @property
+    def untried_miss(self) -> float:
+        """The chance that an application whose pings were quick is too slow for such pairs."""
+        return math.exp(-self.recipe.life_ns / _UNTRIED_NS) if self.recipe else 0.0
 
     @property
     def taking_over_ns(self) -> int:
@@ -340,19 +350,14 @@ def _plan(
     margin_ns, near_end = margin(link, source, terms, delays, worth, life_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
     stalled_ns = (stalls := delays.stalls).exceeded_by(_STALLED)
-    spare_ns = life_ns - int(max(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs), stalled_ns))
-    is_batched = worth > TIGHT or delays.is_cpu_short
-    patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
-    patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
-    # A lone pair's hand-over ends early by its hold, unless the device has been asked to keep it.
-    lasts_ns = life_ns - min(terms.hold_ns // 2, life_ns // 8) * (at_once == 1)
-    if _W and delays.is_cpu_short and not is_set:
-        batch = min(terms.pairs, max(int(link.qubits * _B), 1))
-        def cost(ns: int) -> float:
-            late = max(hand_over.later_than(life_ns - ns), stalls.later_than(lasts_ns - ns))
-            return _heralds(source, terms.pairs, batch, ns) * (1 + _W * late)
-        most = min(_P * MS, usable_ns * 7 // 8, terms.deadline_ns // 3)
-        patience_ns = max(min((int(most * n // 6) for n in range(7)), key=cost), least_patience_ns(source))
+    if is_set:
+        patience_ns = life_ns
+    elif delays.is_cpu_short:
+        patience_ns = _thriftiest_ns(source, terms, delays, life_ns, usable_ns)
+    else:
+        spare_ns = life_ns - int(max(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs), stalled_ns))
+        patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * (worth > TIGHT), least_patience_ns(source))
+        patience_ns = min(patience_ns, usable_ns // 2)
     # A short order may have a narrow margin, within which a full memory always has an old pair.
     is_fresh = worth == EASY or delays.opening.usual_ns or stalled_ns > margin_ns
     fresh_ns = 0 if is_fresh else usable_ns
@@ -385,18 +390,21 @@ def _plan(
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
-    grants, lost = math.ceil(terms.pairs / grant), 0.0
+    grants = math.ceil(terms.pairs / grant)
+    miss = miss * grants + late * heralds
     if stalls.part:  # One stall can hold up several heralds.
-        lost = lost_to_stalls(stalls, source, batch, usable_ns, lasts_ns)
-        lost = (lost + stalls.later_than(left_ns - law.left()[0])) * grants
         stalls_met = terms.pairs / source.rate_beside(source.qubits / 2) / (2 * STALL_NS)
-        lost += stalls.later_than(lasts_ns - patience_ns) * min(stalls_met, heralds - 1)
+        lost = lost_to_stalls(stalls, source, batch, usable_ns, life_ns) * grants
+        lost += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1)
+        # The link's delays and the machine's stalls are two views of the same hand-overs.
+        miss = max(miss, lost)
+        miss += _STEPS_IN_HAND_OVERS * stalls.later_than(left_ns - law.left()[0]) * grants
     return Plan(
         source,
         terms.pairs,
         recipe,
         is_set,
-        min(miss * grants + late * heralds + lost, 1.0),
+        min(miss, 1.0),
         kept_ns(terms, delays),
         opening_ns,
         closing_ns,
@@ -431,6 +439,20 @@ def _steps(
 def least_patience_ns(source: Emitters) -> int:
     """How long lone pairs wait for each other even where qubits or time are short."""
     return _HERALD_GAP_NS * (source.rate_beside(0) * _HERALD_GAP_NS >= _WORTH_SHARING)
+
+
+def _thriftiest_ns(source: Emitters, terms: Terms, delays: Delays, life: int, usable: int) -> int:
+    """How long lone pairs wait for each other on a full machine, where heralds are dear."""
+    hand_over, batch = HandOver(delays), portions(source, terms)[1]
+
+    def cost(patience_ns: int) -> float:
+        late = max(each.later_than(life - patience_ns) for each in (hand_over, delays.stalls))
+        heralds = _heralds(source, terms.pairs, batch, patience_ns)
+        return heralds * (1 + _HERALDS_PER_FAILURE * late)
+
+    most_ns = min(2 * BATCH_WAIT_NS, usable * 7 // 8, terms.deadline_ns // 3)
+    best_ns = min((most_ns * n // 6 for n in range(7)), key=cost)
+    return max(best_ns, min(least_patience_ns(source), usable // 2))
 
 
 def _heralds(source: Emitters, pairs: int, batch: int, patience_ns: int) -> float:

@@ -9,7 +9,7 @@ from entlink.model.slot import Slot
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 
 _LONGEST_TIMED_HOLD_NS = 20 * MS
-_AMPLE_LIFE_IN_HOLDS, _AMPLE_DEADLINE_IN_HOLDS = int(__import__("os").environ.get("X_T", 10)), 10
+_AMPLE_LIFE_IN_HOLDS, _AMPLE_DEADLINE_IN_HOLDS = 10, 10
 _MOST_SUCCESSES_FORGONE = 0.25
 _FAST_PAIRS_PER_S, _BRIEF_HOLDS_IN_LIFE = 1000, 10
 _STEPS_OF_LIFE = 32

@@ -17,6 +17,7 @@ from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.line import LONGEST_WAIT_NS, last_call
 from entlink.link.order import LinkOrder
 from entlink.model.brevity import is_brief
+from entlink.model.delays import STALL_NS
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
@@ -183,8 +184,16 @@ class Admissions:
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         is_of_this_epoch = epoch and record.opened >> STAMP_BITS == epoch.number
         is_troubled = self._epochs.findings.flickers or troubles.of_link(end, now)
-        if is_plain and is_of_this_epoch and record.chance and not is_troubled:
-            self._track_record.failed(record, end.clock.at_least(now))
+        if not (is_plain and is_of_this_epoch and record.chance) or is_troubled:
+            return
+        if reason == Reason.DEADLINE:
+            by_the_link = record.committed < record.ticket.terms.pairs
+        else:
+            by_the_link = self.timings.delays(record.ticket, now).herald.slow_ns > order.margin_ns
+        if self._track_record.failed(record, end.clock.at_least(now), by_the_link=by_the_link):
+            # A busy link takes the risk of a narrow margin, which no slower pace would change.
+            has_stalled = reason == Reason.HANDOVER_MISSED and order.margin_ns > 2 * STALL_NS
+            end.host.load.order_failed(has_stalled=has_stalled)
 
     def bound_late(self, order: LinkOrder, herald: Herald, now: int) -> None:
         """This end has fenced the grant, or an acknowledgement has overtaken the herald."""
@@ -228,13 +237,14 @@ class Admissions:
                 reason = Reason.TOO_MANY_ORDERS
             elif reason is None and (quote := self._backlogs.objection(ticket, now)):
                 return quote
-        return refusal(reason) if reason else None
+        if reason:
+            return refusal(reason)
+        return self._track_record.objection(ticket, end.clock.at_least(now))
 
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
         warmth = self.policy.queue.warmth
-        job.doubt = self._track_record.risk(ticket, link_now)
         judge = self.policy.quote if request.holder is None else self.policy.admit
         quote = self._guarded(ticket, now, judge, job, link_now)
         self._follow_warmth(warmth)
@@ -242,12 +252,16 @@ class Admissions:
             self._waiting[job] = request
             self._watch_the_waiting()
         elif quote.reason:
-            self._pass_on(request, job, self._track_record.refused(ticket, quote, link_now), now)
-        elif request.holder is None:
-            self._answer(ticket, quote, now)
+            self._pass_on(request, job, quote, now)
         else:
-            self._track_record.admitted(ticket, quote.chance, link_now)
-            self._admit(request, request.holder, job, quote.chance, link_now, now)
+            is_order = request.holder is not None
+            chance = self._track_record.stated(ticket, quote.chance, link_now, is_admitted=is_order)
+            if request.holder is None:
+                self._answer(ticket, Quote(chance), now)
+            else:
+                if job.delays.stalls.part and not job.terms.periods:
+                    end.host.load.hand_overs.admitted(chance)
+                self._admit(request, request.holder, job, chance, link_now, now)
 
     def _follow_warmth(self, before: Warmth) -> None:
         if (warmth := self.policy.queue.warmth) != before:
@@ -266,7 +280,7 @@ class Admissions:
             wait = self.policy.lobby.waits.get(job)
             if job not in self._waiting:
                 self._guard.run(job.flow, now, self.policy.remove, job, link_now)
-            elif not wait or self._trouble(self._waiting[job].ticket, now):
+            elif not wait or self._bars(self._waiting[job].ticket, now):
                 self._guard.run(job.flow, now, self.policy.remove, job, link_now)
                 self._take(self._waiting.pop(job), now)
             elif has_room or wait.judge_at <= link_now:
@@ -274,6 +288,11 @@ class Admissions:
             if job not in self._waiting and origin_of(job.flow) == end.config.peer:
                 end.peer.probe()  # The follower no longer repeats its request, if this is lost.
         self._watch_the_waiting()
+
+    def _bars(self, ticket: Ticket, now: int) -> Quote | None:
+        """What may have come up while the order waited."""
+        link_now = self._end.clock.at_least(now)
+        return self._trouble(ticket, now) or self._track_record.objection(ticket, link_now)
 
     def _watch_the_waiting(self) -> None:
         end = self._end

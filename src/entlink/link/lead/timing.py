@@ -9,13 +9,14 @@ from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
 from entlink.link.lead.short_orders import SHORT_IN_DELAYS, SHORT_MS, ShortOrders
 from entlink.model.delays import (
     MEMORY_NS,
+    NO_STALLS,
     ONE_WAY,
     SOUND_SYNC_NS,
+    STALL_NS,
     Delay,
     Delays,
     Lag,
     RoundTrips,
-    Stalls,
     coarse,
     one_way,
     pooled,
@@ -29,7 +30,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Request, Retime
 from entlink.wire.records import Ticket
 
-_QUICK, _NONE, _NO_STALLS = Lag(), Delay(), Stalls()
+_QUICK, _NONE = Lag(), Delay()
 _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _SURVEY_NS = 24 * MS
@@ -46,11 +47,6 @@ _AFTER_A_REFUSAL_NS = 6 * MS
 FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
-
-
-from entlink.link.capacity import X
-_H = int(X('H', 2))
-_WAITS, _CLIP = X('WAITS'), X('CLIP', 1)
 
 
 class Timings:
@@ -118,17 +114,17 @@ class Timings:
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
-        is_stalling = with_stalls and strain.waits.slow_ns
-        if is_stalling and (_WAITS or 2 * strain.waits.usual_ns > strain.waits.slow_ns):
-            herald = slower(herald, strain.waits)
+        stalls, waits = (strain.stalls, strain.waits) if with_stalls else (NO_STALLS, _NONE)
+        if waits.usual_ns > 2 * STALL_NS:  # It takes no failed order to show such a shortage.
+            herald = slower(herald, waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         taking, overstay = slower(own.taking, far.taking), slower(own.overstay, far.overstay)
-        if _CLIP and (stalls := strain.stalls).part:
+        if stalls.part:
             herald, taking = stalls.without(herald), stalls.without(taking)
         if full_ns := strain.delay_ns:
-            herald, taking = pooled(herald, full_ns, _H), pooled(taking, full_ns, _H)
+            herald, taking = pooled(herald, full_ns), pooled(taking, full_ns)
             overstay = pooled(overstay, 2 * full_ns)
         delays = Delays(
             herald,
@@ -138,9 +134,9 @@ class Timings:
             _NONE if has_ticket else self.sync,
             queueing_ns,
             self._grace_ns,
-            bool(is_stalling or strain.gap_ns),
+            bool(waits.slow_ns or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
-            stalls=strain.stalls if with_stalls else _NO_STALLS,
+            stalls=stalls,
         )
         if (terms := ticket.terms).mode == "measure":
             return self._when_measured(delays, ticket)

@@ -5,25 +5,25 @@ failures beyond the stated risks are a debt, and the next orders are told lower 
 have made up for it. Each pair of applications has its own, so a faulty one harms nobody else.
 """
 
+import math
 from dataclasses import dataclass
-
-from msgspec.structs import replace
 
 from entlink.link.lead.short_orders import applications_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, SECOND
 from entlink.wire.records import Record, Ticket
 
 _FORGIVEN = 1.5
 """Luck alone runs up a debt of about this many failures."""
-_ORDERS = 64
+_ORDERS = 128
 """A debt is spread over this many orders."""
 _TOGETHER = 3
 """Orders that were open together may fail for one cause, and count as at most so many."""
-_MOST = 8
+_MOST, _MOST_OF_THEIR_OWN = 8.8, 7.8
+"""Applications answer for their own lateness, so that alone adds a risk of under 5%."""
 _REST_NS = 3 * SECOND // 2
-"""A debt that has its orders refused is made up for by time, at so much for each failure."""
+"""A debt that would refuse an order is forgiven one failure for each such time without any."""
 _MEMORY_NS = 300 * SECOND
 _REMEMBERED = 1024
 
@@ -34,7 +34,7 @@ class _Debt:
     failed_at: int = 0
     """This time is on the link's clock."""
     together: int = 0
-    rests_since: int = NEVER
+    rests_since: int = 0
 
     @property
     def risk(self) -> float:
@@ -43,7 +43,7 @@ class _Debt:
 
 class TrackRecord:
     def __init__(self) -> None:
-        self._debts = Recent[tuple[str, str], _Debt](_REMEMBERED)
+        self._debts = Recent[tuple[str, str, float], _Debt](_REMEMBERED)
         self._counted = Recent[int, None](_REMEMBERED)  # by the stamp of their admission
 
     def excuse(self, record: Record, now: int) -> None:
@@ -51,47 +51,50 @@ class TrackRecord:
         self._counted.put(record.opened, None, now)
         self._counted.forget_before(now - _MEMORY_NS)
 
-    def failed(self, record: Record, now: int) -> None:
-        """Count a failure once."""
+    def failed(self, record: Record, now: int, *, by_the_link: bool) -> bool:
+        """Count a failure once. Returns whether it was new."""
         if record.opened in self._counted:
-            return
+            return False
         self.excuse(record, now)
-        key = applications_of(record.ticket)
+        key = _account_of(record.ticket)
         debt = self._debts.get(key) or _Debt()
         if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
             debt.failed_at, debt.together = now, 0
-        debt.together += 1
-        debt.failures = min(debt.failures + (debt.together <= _TOGETHER), _MOST)
+        debt.together, debt.rests_since = debt.together + 1, now
+        most = _MOST if by_the_link else max(_MOST_OF_THEIR_OWN, debt.failures)
+        debt.failures = min(debt.failures + (debt.together <= _TOGETHER), most)
         self._debts.put(key, debt, now)
+        return True
 
-    def risk(self, ticket: Ticket, now: int) -> float:
-        """What the order's applications add to the risk that the link forecasts."""
+    def objection(self, ticket: Ticket, now: int) -> Quote | None:
+        """A debt refuses the orders whose confidence it rules out, until rests have lowered it."""
         if (debt := self._debt(ticket, now)) is None:
-            return 0.0
-        if debt.rests_since < now:
-            debt.failures = max(debt.failures - (now - debt.rests_since) / _REST_NS, 0)
-            debt.rests_since = now
-        return debt.risk
+            return None
+        rests = math.ceil((ticket.terms.confidence - (1 - debt.risk)) * _ORDERS)
+        if rests <= 0:
+            return None
+        if 0 < (left_ns := debt.rests_since + rests * _REST_NS - now) <= rests * _REST_NS:
+            return Quote(1 - debt.risk, Reason.OVERLOADED, left_ns // MS + 1.0, cause=Cause.DELAY)
+        debt.failures, debt.rests_since = debt.failures - rests, debt.rests_since + rests * _REST_NS
+        return None
 
-    def admitted(self, ticket: Ticket, chance: float, now: int) -> None:
-        if debt := self._debt(ticket, now):
-            debt.failures, debt.rests_since = max(debt.failures - (1 - chance), 0), NEVER
-
-    def refused(self, ticket: Ticket, quote: Quote, now: int) -> Quote:
-        """A refusal that is due to the debt names it, and says when it will be small enough."""
-        debt, confidence = self._debt(ticket, now), ticket.terms.confidence
-        if not (debt and quote.chance < confidence <= quote.chance / (1 - debt.risk)):
-            return quote
-        debt.rests_since = now
-        if quote.cause is not Cause.COLD and 1 - debt.risk >= confidence:
-            return quote
-        excess = (1 - debt.risk) * (confidence / quote.chance - 1)
-        retry_ms = excess * _ORDERS * _REST_NS // MS + 1.0
-        return replace(quote, reason=Reason.OVERLOADED, retry_after_ms=retry_ms, cause=Cause.DELAY)
+    def stated(self, ticket: Ticket, forecast: float, now: int, *, is_admitted: bool) -> float:
+        """The lower of two estimates: the link's forecast, and what the debt allows."""
+        if (debt := self._debt(ticket, now)) is None:
+            return forecast
+        chance = min(forecast, 1 - debt.risk)
+        if is_admitted:
+            debt.failures = max(debt.failures - (1 - chance), 0)
+        return chance
 
     def _debt(self, ticket: Ticket, now: int) -> _Debt | None:
         """A standing order's chance is a share of its periods, and has no part in this."""
         if self._debts.is_empty or ticket.terms.periods:
             return None
         self._debts.forget_before(now - _MEMORY_NS)
-        return self._debts.get(applications_of(ticket))
+        return self._debts.get(_account_of(ticket))
+
+
+def _account_of(ticket: Ticket) -> tuple[str, str, float]:
+    """Long shots run up a debt by luck alone, which must not refuse surer orders."""
+    return *applications_of(ticket), ticket.terms.confidence

@@ -190,9 +190,6 @@ class Readers(metaclass=Slotted):
         while reader and reader.untaken and reader.untaken[0].end <= through:
             hold = reader.untaken.pop(0)
             in_time = not (lost and covers(lost, hold.position))
-            from entlink.link.capacity import trace
-            b = self._end.clock.local_before(hold.herald.bound_at)
-            trace("H", at, hold.since - b, at - b, hold.limit - b, int(in_time), order.app, order.name)
             if at >= hold.chosen_at:
                 hold.taken_at = hold.since
                 if order.side == RECEIVER and (in_time or not hold.is_early):
@@ -388,10 +385,6 @@ class Readers(metaclass=Slotted):
                 order.note_sent(hold.position, hold.end)
                 reader.sent = hold.end
                 self._count(order, hold.end - hold.position)
-            else:
-                from entlink.link.capacity import trace
-                b = self._end.clock.local_before(hold.herald.bound_at)
-                trace("H", now, hold.since - b, now - b, hold.limit - b, -1, order.app, order.name)
             del reader.unsent[0]
         known = order.heralded
         if (

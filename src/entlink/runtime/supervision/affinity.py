@@ -35,7 +35,7 @@ _WATCHED = 12
 _LEAST_ROOMY_CPUS = 8
 _BUSY_DISK, _CALM_DISK = 200, 50
 """Writes a second for each CPU. Writers that something starves fall below the second."""
-_CPUS_PER_WRITERS_CPU = _LARGE_MACHINE = 16
+_CPUS_PER_WRITERS_CPU = 16
 _WRITERS_A_REVIEW = 8
 
 
@@ -108,8 +108,6 @@ class CpuAffinity:
         set_writers_affinity: Callable[[int, Iterable[int]], None] = linux.set_writers_affinity,
     ) -> None:
         self.review_at = 0
-        self.expects_busy_disk = False
-        """A flood does most harm as it begins, so a large machine expects one until it is full."""
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
@@ -171,8 +169,6 @@ class CpuAffinity:
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
         self._place_writers(self._disk.writers_cpus(machine, now - then))
-        is_large = len(self._cpus) >= _LARGE_MACHINE
-        self.expects_busy_disk = is_large and (machine <= _FULL_MACHINE or bool(self._writers_cpus))
 
     def _place_writers(self, cpus: list[int]) -> None:
         parts: Iterable[str] = ()

@@ -18,7 +18,7 @@ from typing import NamedTuple, cast
 import msgspec
 
 from entlink.link.tickets.notes import TicketNotes
-from entlink.model.machine import EXPECTS_BUSY_DISK, SHARED_CELLS, Machine
+from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
@@ -343,7 +343,6 @@ class Fleet:
             os.kill(child.pid, control.RELOAD)
         if now >= self._affinity.review_at:
             self._affinity.review(now)
-            self._gauge[EXPECTS_BUSY_DISK] = self._affinity.expects_busy_disk
         return min([self._affinity.review_at, self._news.due_at, *self._restart_at.values()])
 
     def _excused(self, status: PartStatus) -> PartStatus:
