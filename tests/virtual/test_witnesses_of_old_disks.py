@@ -244,6 +244,40 @@ def test_a_repeated_id_makes_no_order_while_no_store_answers(requester, receiver
     assert len(bill(cluster).orders) == 3
 
 
+def restart_with_station(cluster, nodes):
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    for node in nodes:
+        cluster.inject("power_cut", node, for_s=0.1)
+    cluster.run(3)
+
+
+@pytest.mark.parametrize("nodes", ["a", "b", "ab"])
+@pytest.mark.parametrize("disks", ["empty", "old", "restored"])
+def test_a_known_loss_outlives_a_restart(disks, nodes):
+    cluster = lost_while_the_store_is_away(disks=disks)
+    restart_with_station(cluster, nodes)
+    app = cluster.app("a")
+    repeat = app.order("b", key(20), id="mine")
+    assert run_to_end(cluster, app.order("b", key(20), is_made_up=True)) == ["fulfilled"]
+    assert repeat.declined.reason is Reason.CATCHING_UP and repeat.id_may_be_in_use
+
+
+def test_a_power_cut_long_after_a_loss_leaves_no_order_needing_a_store():
+    cluster = lost_while_the_store_is_away(disks="restored")
+    cluster.run(cluster.nodes["a"].config.retention_s)
+    restart_with_station(cluster, "ab")
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]
+
+
+def test_no_refusal_after_a_restore_says_that_a_lost_id_is_free():
+    cluster = lost_while_the_store_is_away(disks="restored")
+    cluster.inject("drain", "a", for_s=10)
+    cluster.run(1)
+    repeat = cluster.app("a").order("b", key(20), id="mine")
+    cluster.run(1)
+    assert repeat.declined.reason is Reason.DRAINING and repeat.id_may_be_in_use
+
+
 @pytest.mark.parametrize("store", ["sound", "emptied", "never had the link"])
 def test_own_ids_wait_for_an_absent_twin_only_if_the_other_store_is_shown_to_be_behind(store):
     cluster = recorded_cluster(stores=2, seed=1)

@@ -27,7 +27,7 @@ from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import Window
 from entlink.wire.recording import AskOpen, Copies, OpenOrder
-from entlink.wire.records import BOTH_SIDES, Forgotten, Notes, OrderOpened, Record
+from entlink.wire.records import BOTH_SIDES, Forgotten, Milestone, Notes, OrderOpened, Record
 from entlink.wire.station_messages import Reached
 
 MAX_WAIT_NS = 5 * SECOND
@@ -36,6 +36,7 @@ WINDOWS_WAIT_NS = 3 * SECOND
 _WAITED_PART = 10
 """An order waits for at most this part of its remaining time."""
 _MAX_REVIVED = 4096
+_OF_LOSSES = Topic.LOSSES, Topic.RESTORES
 
 _log = logging.getLogger("entlink.link")
 
@@ -103,7 +104,8 @@ class ThirdCopy:
 
     def _has_past(self, reach: Reach) -> bool:
         """Whether it has milestones from before both ends last restarted."""
-        return any(lineage != self._book.lineage for _, lineage in reach)
+        lineages = (lineage for topic, lineage in reach if topic != Topic.RESTORES)
+        return any(lineage != self._book.lineage for lineage in lineages)
 
     def lost_admissions(self, now: int) -> Reach:
         """The milestones of those that the disks lack, for one retention time."""
@@ -139,11 +141,29 @@ class ThirdCopy:
     def may_have_lost(self, name: str) -> bool:
         return name_digest(name) in self.lost_names and not self._book.has(name)
 
+    def may_be_in_use(self, name: str, now: int) -> bool:
+        """Whether a lost order may have had this ID."""
+        is_unsure = bool(self.lost_admissions(now)) or self.awaits_lost_names(now)
+        return is_unsure or self.may_have_lost(name)
+
     def note_unused(self, name: str) -> None:
         self.lost_names = self.lost_names.replace(name_digest(name), b"")
 
+    def note_lost_history(self, now: int) -> None:
+        """Call before the merge, after which the disks look whole again."""
+        self._replica.lost_at = now
+        self._replica.save(Milestone({(int(Topic.RESTORES), 0): self._time_ms(now)}))
+
+    def _recall_loss(self, now: int) -> None:
+        """The disks outlive whatever showed it. A time far ahead was read from a wrong clock."""
+        for (topic, _), ms in self._book.reach.items():
+            age_ms = self._time_ms(now) - ms
+            if topic in _OF_LOSSES and abs(age_ms) < self._audience.retention_ms:
+                self._replica.lost_at = max(self._replica.lost_at, now - max(age_ms, 0) * MS)
+
     def begin_session(self, now: int) -> None:
         """Call before any client can have an order."""
+        self._recall_loss(now)
         cold_at, orders = self._replica.cold_at, self._book.open.values()
         is_cold = now < cold_at + MAX_WAIT_NS and self._awaits_witness
         resumable = (order for order in orders if order.record.ticket.terms.is_resumable)

@@ -17,6 +17,8 @@ class Topic(IntEnum):
     """Admissions so old that a store which was running has them. No disk keeps these."""
     LOSSES = 4
     """When the ends learnt that they lack admissions of that lineage."""
+    RESTORES = 5
+    """When a catch-up showed that both disks lack orders. Their lineage is unknown, and so 0."""
 
 
 Reach = dict[tuple[int, int], int]

@@ -175,9 +175,7 @@ class Tally:
         book, third_copy = self._end.book, self._end.third_copy
         if not self._end.replica.caught_up or book.may_lack(name):
             return True
-        may_be_lost = third_copy.has_lost_orders and (
-            bool(third_copy.lost_admissions(now)) or third_copy.may_have_lost(name)
-        )
+        may_be_lost = third_copy.has_lost_orders and third_copy.may_be_in_use(name, now)
         return (is_cut_off or book.has_gaps or may_be_lost) and not book.has(name)
 
     def count_withheld(self, app: str, orders: int, cause: Cause) -> None:
