@@ -20,7 +20,6 @@ from entlink.wire.queries import ListOrders, OrdersAnswer
 from tests.runtime.test_revocation import move
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.traffic import assert_serves
 
 
@@ -83,7 +82,7 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
 
 
-@fails_if("misses_it", "an end vouches for a removed link only if it has saved the removal")
+@pytest.mark.parametrize("misses_it", [False, True])
 def test_a_removed_link_s_bill_is_settled_though_its_last_end_is_killed(make_cluster, misses_it):
     cluster = make_cluster(CHAIN)
     layout, supervisor = cluster.layout, cluster.supervisor

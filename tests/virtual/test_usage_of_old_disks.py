@@ -17,6 +17,7 @@ from tests.support.bills import (
     state,
     total,
 )
+from tests.support.tickets import crash, place, stall, with_a_book
 from tests.support.virtual import ONE_PAIR, key
 from tests.virtual.test_archive_copy import end_of, filed
 from tests.virtual.test_usage import archive_at_the_lead_alone, use_for_days
@@ -107,6 +108,50 @@ def test_waiting_out_the_retention_time_does_not_verify_an_old_disk(node, peer):
     cluster.inject("kill", peer, for_s=30)
     restart(cluster, **{node: checkpointed(cluster, node)})
     assert state(cluster) in ("complete", "presumed") and total(cluster).fulfilled == 2
+
+
+def remove_peer_while_down(cluster, node, peer):
+    cluster.inject("power_cut", peer, for_s=10_000)
+    cluster.inject("power_cut", node, for_s=1)
+    cluster.run(0.5)
+    cluster.nodes[node].unlink(cluster.nodes[peer], with_peer=True)
+    cluster.run(10)
+
+
+@either_end
+@pytest.mark.parametrize("is_old", [False, True])
+def test_an_end_that_misses_its_peers_removal_only_presumes_the_bill(node, peer, is_old):
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    cluster.run(5)
+    old_disk = checkpointed(cluster, node)
+    cluster.recorders[0].kill()
+    fulfil(cluster)
+    cluster.run(5)
+    remove_peer_while_down(cluster, node, peer)
+    if is_old:
+        restart(cluster, **{node: old_disk})
+    cluster.recorders[0].revive()
+    cluster.run(5)
+    first = bill(cluster).links["a:b"]
+    assert first.state == "presumed" and total(cluster).fulfilled == 2 - is_old
+    cluster.inject("power_cut", node, for_s=1)
+    cluster.run(10)
+    assert bill(cluster).links["a:b"].presumed == first.presumed
+
+
+@either_end
+def test_such_an_end_names_a_gap_if_it_may_lack_a_ticket(node, peer):
+    cluster = with_a_book(node, stores=1)
+    stall(cluster)
+    order = place(cluster, node)
+    cluster.run_until(lambda: order.is_over)
+    crash(cluster, for_s=10_000)
+    cluster.run(0.5)
+    cluster.nodes[node].unlink(cluster.nodes[peer], with_peer=True)
+    cluster.nodes[node].revive()
+    cluster.run(10)
+    assert state(cluster) == "incomplete"
 
 
 def test_an_order_counts_although_both_ends_restart_before_the_disk_that_archived_it_is_back(

@@ -24,7 +24,7 @@ from entlink.link.history.entries import forgetting
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
@@ -127,6 +127,8 @@ class Removal:
                 self._note_removal(has_outwaited=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
+        if end.config.is_peer_gone:
+            self._presume_whole()
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
         for order in orders:  # This round is counted afterwards, as the first may be brief.
             is_overdue = self._peer_gone_ns >= PEER_RETURN_NS and now >= deadlines.passed_at(order)
@@ -143,6 +145,17 @@ class Removal:
                 self._forget(order, now)
             elif so_far_ns - since >= retention_ns and not (is_held or notes.expired):
                 end.replica.note(order, Notes(expired=True))
+
+    def _presume_whole(self) -> None:
+        """No peer will ever vouch for this disk, so its usage is as after a crash of both ends."""
+        book, save = self._end.book, self._end.replica.save
+        is_settled = book.had_all_at_removal or book.removed.is_presumed
+        if is_settled or self._end.replica.has_merged or book.lacks.is_restored or not book.epoch:
+            return
+        is_gap = any(doubt.epoch > book.epoch for doubt in book.shelf.all_doubts())
+        lost_ms = NEVER if is_gap else book.covered.lost_ms
+        save(replace(book.covered, since_ms=NEVER, cold_ms=NEVER, lost_ms=lost_ms))
+        save(replace(book.removed, is_presumed=True), urgent=True)
 
     def _outwait_orders(self, so_far_ns: int, retention_ns: int, now: int) -> None:
         """Some removals were never counted. A link that stays missing is dropped in the end."""
@@ -185,7 +198,8 @@ class Removal:
         is_proven = end.replica.has_merged or (was_whole and not was.is_outwaited)
         is_whole = is_proven or was_whole or has_outwaited
         noted = replace(was, count=count, is_whole=is_whole, is_in_force=end.config.is_removed)
-        noted = replace(noted, is_outwaited=is_whole and not is_proven)
+        is_presumed = was.is_presumed and was.count == count
+        noted = replace(noted, is_outwaited=is_whole and not is_proven, is_presumed=is_presumed)
         if noted != was:
             end.replica.save(noted, urgent=True)
 

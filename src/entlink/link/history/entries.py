@@ -87,6 +87,8 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """Whether the link has stayed removed since."""
     is_outwaited: bool = False
     """The disk counts as whole only because any orders that it lacks have expired."""
+    is_presumed: bool = False
+    """The other node has left without vouching for this disk, and the link's usage says so."""
 
 
 class Untold(Struct, frozen=True, array_like=True, tag=30):

@@ -311,7 +311,8 @@ class Coverage:
     def _is_sure_alone(self, now: int) -> bool:
         """A removed link admits nothing, so an end that had all its orders need not have run."""
         replica, book = self._replica, self._book
-        has_all = replica.has_merged or (book.removed.is_in_force and book.had_all_at_removal)
+        is_final = book.had_all_at_removal or book.removed.is_presumed
+        has_all = replica.has_merged or (book.removed.is_in_force and is_final)
         return has_all and (replica.is_alone or self._channel.is_silent(now))
 
     def _mark_if_alone(self, _: None, now: int) -> None:
