@@ -10,6 +10,8 @@ import pytest
 import entlink
 from entlink.cli import main
 from entlink.client.events import OrderAcknowledged, OrderRefused
+from entlink.client.outbox import Outbox
+from entlink.wire.client_messages import LookUp
 from tests.support.cluster import PATIENCE_S, eventually
 
 TERMS = {"pairs": 2, "min_fidelity": 0.7, "deadline_ms": 1000 * PATIENCE_S, "wait": True}
@@ -54,6 +56,27 @@ def test_threads_get_in_as_they_came_once_the_receiver_accepts(cluster):
         assert again.resumed and read(again) == "fulfilled"
         with pytest.raises(entlink.Refused, match="id_in_use"):
             successor.create_measure("b", "bob", id="o1", **TERMS | {"pairs": 3})
+
+
+def test_no_call_waits_for_a_look_up_that_its_node_holds_back(cluster, monkeypatch):
+    """A node does that while it waits for a record store."""
+    held, send = set(), Outbox.send
+
+    def hold_look_ups(outbox, request, by=0):
+        held.add(request.order) if type(request) is LookUp else send(outbox, request, by)
+
+    monkeypatch.setattr(Outbox, "send", hold_look_ups)
+    with (
+        connect(cluster, "a", "alice", timeout_s=2 * PATIENCE_S) as alice,
+        connect(cluster, "b", "bob") as bob,
+        ThreadPoolExecutor() as pool,
+    ):
+        place = lambda id: read(alice.create_measure("b", "bob", id=id, **TERMS))  # noqa: E731
+        outcomes = [pool.submit(place, id) for id in ("held0", "held1")]
+        eventually(lambda: len(held) == 2)
+        bob.accept("a/alice/held")
+        outcomes += [pool.submit(read, bob.receive(timeout_s=PATIENCE_S)) for _ in range(2)]
+        assert {each.result() for each in outcomes} == {"fulfilled"}
 
 
 def test_an_own_id_is_not_used_up_while_the_other_node_is_down(cluster):

@@ -48,8 +48,11 @@ class Waiter:
     id: str | None = None
     window: str = ""
     is_cancelled: bool = False
-    is_placed: Callable[[], Tries[bool]] | None = None
-    """It asks the node whether an earlier order has the `id`, and sets the next two."""
+    is_placed: Callable[[Callable[[], bool]], Tries[bool | None]] | None = None
+    """It asks the node whether an earlier order has the `id`, and sets the next two.
+
+    The node may wait for a record store, so it gives up once its argument holds.
+    """
     is_heard: bool = False
     """Whether the node has answered anything about this call."""
     is_new: bool = False
@@ -194,19 +197,23 @@ class Patience:
 
         A repeat of an earlier order needs no room, and so no turn.
         """
+
+        def is_first() -> bool:
+            return next(iter(line.waiters)) is waiter
+
         ask_at = 0
         while True:
             waiter.ensure_wanted(session)
             if (now := self._clock()) >= (until := waiter.last_try_at):
                 return False
-            if next(iter(line.waiters)) is waiter:
+            if is_first():
                 earlier = session.known_order(last)
                 if session.connected and not (earlier and earlier.unrecorded):
                     return True
                 until = min(until, now + _LOOK_AGAIN_NS)
             elif waiter.is_placed and not waiter.is_new:
                 if now >= ask_at:
-                    if (yield from waiter.is_placed()):
+                    if (yield from waiter.is_placed(lambda: is_first() or waiter.is_cancelled)):
                         return True
                     ask_at = self._clock() + _ASK_AGAIN_NS
                     continue

@@ -25,6 +25,11 @@ def refusal(reason: Reason) -> Quote:
     return Quote(0.0, reason, _RETRY_AFTER_MS.get(reason))
 
 
+def can_pass(quote: Quote) -> bool:
+    """Whether a call that waits tries again after this refusal."""
+    return quote.retry_after_ms is not None or quote.reason is Reason.OVER_RECEIVER_LIMIT
+
+
 def kept_waiting(terms: Terms) -> Quote:
     return too_busy(min(terms.deadline_ns // 2, ANSWER_PATIENCE_NS))
 

@@ -20,7 +20,7 @@ from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
-from entlink.wire.client_messages import Report, Status
+from entlink.wire.client_messages import STORE_ARRIVAL_S, Report, Status
 
 DEFAULT_TIMEOUT_S = 2.0
 _KNOCK_EVERY_S = 0.5
@@ -68,7 +68,16 @@ class NodeProbe:
         return await self.ask(lambda client: client.inspect(fresh=True))
 
     async def look_up(self, order: str) -> Status | NoAnswer:
-        return await self.ask(lambda client: client.look_up(order))
+        """A node that has let the probe in is not silent while it waits for a store."""
+
+        async def patiently(client: AsyncClient) -> Status:
+            client.timeout_s = self._timeout_s + STORE_ARRIVAL_S
+            try:
+                return await client.look_up(order)
+            finally:
+                client.timeout_s = self._timeout_s
+
+        return await self.ask(patiently)
 
     async def drain_link(self, peer: str, drains: int, removals: int) -> NoAnswer | None:
         return await self.ask(

@@ -20,6 +20,7 @@ from entlink.client.calls.waiting import (
     in_line,
     patiently,
     pause,
+    unless,
 )
 from entlink.client.calls.windows import Window, id_of
 from entlink.client.codec import check
@@ -40,7 +41,7 @@ from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, MAX_START_MS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.refusals import refusal
+from entlink.model.refusals import can_pass, refusal
 from entlink.model.time import MS, NEVER, SECOND, in_words
 from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.system.lifeline import is_alive
@@ -52,6 +53,8 @@ RECORDING_S = 0.01
 """About how long both nodes take to record a verdict."""
 _STALE_NS = 10 * MS
 """A node takes an older request for one that was held up, or that it may have seen before."""
+_LOOK_UP_NS = 100 * MS
+"""A look-up that takes so much longer than other questions is waiting for a record store."""
 ACCEPT_GAP_NS, ACCEPT_BURST = 2 * SECOND // ACCEPTS_PER_S, ACCEPTS_PER_S // 4
 """Well within the limit past which the node hangs up."""
 
@@ -193,18 +196,18 @@ def create(
         return attempt(terms, called)
     waiter = Waiter(((peer, receiver),), terms, called, id, window)
     if id is not None:
-        waiter.is_placed = partial(_is_placed, client, waiter)
+        waiter.is_placed = lambda moot: unless(client, waiter, moot, _is_placed(client, waiter))
         attempt = partial(_once_welcome, client, waiter, attempt)
     return in_line(client, waiter, attempt)
 
 
-def _is_placed(client: BaseClient, waiter: Waiter) -> Steps[bool]:
+def _is_placed(client: BaseClient, waiter: Waiter, by: int = NEVER) -> Steps[bool]:
     """Whether the node says that an earlier client has placed the call's ID."""
     assert waiter.id is not None
     session, ((peer, _),) = client.session, waiter.receivers
     ref = session.ask_aside(wire.LookUp, now_ns(), order=session.name_of(waiter.id), peer=peer)
     try:
-        status = yield from answer_to(client, ref, wire.Status, by=waiter.last_try_at)
+        status = yield from answer_to(client, ref, wire.Status, by=min(by, waiter.last_try_at))
     except (NodeBusy, NodeUnreachable) as error:
         waiter.is_heard |= isinstance(error, NodeBusy)
         return False
@@ -224,6 +227,7 @@ def _once_welcome(
     assert waiter.id is not None
     ((peer, receiver),), session = waiter.receivers, client.session
     name, why, by = session.name_of(waiter.id), refusal(Reason.LINK_DOWN), waiter.last_try_at
+    began = now_ns()
     with suppress(NodeBusy, NodeUnreachable):
         ref = session.ask_aside(
             wire.GetReceiver, now_ns(), peer=peer, receiver=receiver, id=waiter.id
@@ -232,6 +236,7 @@ def _once_welcome(
             why = Quote(1.0)
         else:
             why = refusal(Reason.NOT_ACCEPTING if places is None else Reason.OVER_RECEIVER_LIMIT)
+        waiter.is_heard = True
     if why.reason:
         with suppress(NodeBusy, NodeUnreachable):
             ref = session.ask_aside(
@@ -239,7 +244,8 @@ def _once_welcome(
             )
             quote = (yield from answer_to(client, ref, wire.Quoted, by=by)).quote
             why = quote if quote.reason else why
-        if (yield from _is_placed(client, waiter)):
+        look_by = now_ns() + _LOOK_UP_NS + (now_ns() - began)
+        if (yield from _is_placed(client, waiter, look_by if can_pass(why) else NEVER)):
             why = Quote(1.0)
     waiter.ensure_wanted(session)
     if why.reason:

@@ -1,9 +1,9 @@
 """How a call waits: for its node's answer, or for a while."""
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.errors import NodeBusy, NodeUnreachable, OverLimit, ProtocolError, error_for
@@ -86,6 +86,21 @@ def news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> S
     finally:
         for subject in subjects:
             client._stop_waiting(subject, wake)
+
+
+def unless(
+    client: BaseClient, subject: object, is_moot: Callable[[], bool], steps: Steps[T]
+) -> Steps[T | None]:
+    """Break the steps off once news of `subject` has made them moot."""
+    with closing(steps):
+        while True:
+            try:
+                awaited, until = next(steps)
+            except StopIteration as done:
+                return cast(T, done.value)
+            if is_moot():
+                return None
+            yield from news_of_any(client, (awaited, subject), until)
 
 
 def after(seconds: float) -> int:

@@ -10,8 +10,9 @@ from dataclasses import dataclass
 
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION
 from entlink.model.names import MADE_UP, app_of, flow_of
-from entlink.model.orders import Quote, Reason
+from entlink.model.orders import Quote
 from entlink.model.recent import Recent
+from entlink.model.refusals import can_pass
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import CalledOff, Cancel, Order, WatchCancels
@@ -78,10 +79,7 @@ class WaitingCalls:
 
     def may_try_again(self, name: str, refusal: Quote, now: int) -> bool:
         last = self._last_try_of(name)
-        is_final = (
-            refusal.retry_after_ms is None and refusal.reason is not Reason.OVER_RECEIVER_LIMIT
-        )
-        return last is not None and not is_final and now < last.waits_until
+        return last is not None and can_pass(refusal) and now < last.waits_until
 
     def _last_try_of(self, name: str) -> _Try | None:
         table = self._last_try.get(flow_of(name))

@@ -27,7 +27,7 @@ from entlink.node.recording.backlogs import Backlogs
 from entlink.node.recording.questions import Answer, Message, Questions
 from entlink.node.recording.shipment import Shipment
 from entlink.wire import recording
-from entlink.wire.client_messages import MAX_REQUEST_BYTES, STORE_PATIENCE_S
+from entlink.wire.client_messages import MAX_REQUEST_BYTES, STORE_ARRIVAL_S, STORE_PATIENCE_S
 from entlink.wire.recording import (
     AskName,
     AskOpen,
@@ -46,8 +46,8 @@ RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
 _LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
-_ARRIVAL_NS = 3 * SECOND
-"""The same, if a store has yet to reach this process. A recorder dials at least every 2 s."""
+_ARRIVAL_NS = STORE_ARRIVAL_S * SECOND
+"""The same, if a store has yet to reach this process."""
 _OVERDUE_NS = 30 * SECOND
 """No question waits for a store that has not come so long after the node's start."""
 _TWIN_NS = 50 * MS

@@ -7,6 +7,8 @@ from entlink.wire.queries import Coverage, OrderRow, UsageRow
 
 STORE_PATIENCE_S, STORES_TRIED = 10, 2
 """A node gives each of so many stores so long to answer, before it says `no_store`."""
+STORE_ARRIVAL_S = 3
+"""A look-up waits so long for a store that has yet to come. A recorder dials at least every 2 s."""
 
 
 class PastOrders(BaseEvent):
