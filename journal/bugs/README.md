@@ -1220,6 +1220,9 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An unconfirmed cancel came back with an old disk](unconfirmed-cancel-returns-with-an-old-disk.md)
 - [A repeated `entlink reserve --id` exited with 1](repeated-reserve-exits-1.md)
 - [A new network doubted IDs that were never used](new-network-doubts-unused-ids.md)
+- [A copy of a new folder denied a billed order](copied-new-folder-denies-billed-order.md)
+- [A repeat was billed twice after a restore, by a restart or by a refusal](restart-forgets-a-known-loss.md)
+- [Waiting calls missed an idle link while the stores were late](waiting-call-waits-for-a-store.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)
 - [The guide's loop died if its node was down for long](guides-loop-dies-with-its-node.md)
@@ -1232,6 +1235,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A move from a backup brought a revoked token back](move-left-revocations-behind.md)
 - [A revocation without etcd named only the tokens that its folder knew](revocation-named-only-known-tokens.md)
 - [Removed nodes ran on, and took a revoked token](removed-nodes-ran-on-unnoticed.md)
-- [Open: a removed link's bill can stay unverified](removed-link-stays-unverified.md)
+- [A removed link's bill stayed unverified](removed-link-stays-unverified.md)
 - [A restore gave up a damaged store's sound rows](restore-gave-up-sound-rows.md)
 - [An emptied store ruled out an order that the station knew to be lost](emptied-store-rules-out-a-recent-order.md)

@@ -1,12 +1,19 @@
 """Questions about unused IDs at a network's first start, before its recorders have come."""
 
+import asyncio
+import shutil
+
 import pytest
 
 from entlink import Client
+from entlink.monitor.story import investigate
 from entlink.runtime.config.export import export_host
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts.starts import noting_start
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
+from entlink.wire.client_messages import STORE_ARRIVAL_S
 from tests.support.cluster import APPS, CHAIN
 
 
@@ -47,3 +54,22 @@ def test_no_folder_vouches_for_the_first_start_of_an_exported_node(tmp_path):
     assert layout.first_start("a").exists()
     exported = export_host(layout, load_network(layout).nodes["a"].host, tmp_path / "host")
     assert not layout.first_start("a").exists() and not exported.first_start("a").exists()
+
+
+def test_no_copy_of_a_new_folder_vouches_for_a_first_start(tmp_path):
+    layout = new_layout(tmp_path / "first")
+    copy = Layout(shutil.copytree(layout.directory, tmp_path / "copy"))
+    for folder in layout, copy:
+        with noting_start(folder, "a", ()) as start:
+            assert start.is_first is (folder is layout)
+
+
+def test_a_node_that_waits_for_its_stores_is_not_called_silent(tmp_path):
+    layout = new_layout(tmp_path)
+    for node in "abc":
+        layout.first_start(node).unlink()
+    with Supervisor(layout) as supervisor:
+        kill_recorders(supervisor)
+        supervisor.wait_ready()
+        asked = (investigate(layout, "a/alice/unused", STORE_ARRIVAL_S - 0.1) for _ in range(4))
+        assert any(asyncio.run(story).ends[0].status for story in asked)

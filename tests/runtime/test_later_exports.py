@@ -1,5 +1,6 @@
 """Without etcd, an export reaches each host that needs one, and destroys no later secrets."""
 
+import os
 import shutil
 
 import pytest
@@ -47,11 +48,14 @@ def test_a_revoked_token_is_not_exported_over_its_successor(layout, tmp_path):
     export_host(layout, OTHER, host.directory)
 
 
-@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
-def test_a_folder_from_a_backup_exports_only_once_it_has_the_hosts_secrets(layout, tmp_path, copy):
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2, os.link])
+@pytest.mark.parametrize("has_exported", [True, False])
+def test_a_folder_from_a_backup_exports_only_once_it_has_the_hosts_secrets(
+    layout, tmp_path, copy, has_exported
+):
     changes.add_application(layout, "key")
-    export_all(layout, tmp_path / "out")
-    eventually(lambda: (tmp_path / "now").touch() or is_later(tmp_path / "now", layout.anchor))
+    if has_exported:
+        export_all(layout, tmp_path / "out")
     backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup", copy_function=copy))
     changes.renew_application(layout, "key")
     host = export_host(layout, OTHER, tmp_path / "host")
@@ -59,7 +63,7 @@ def test_a_folder_from_a_backup_exports_only_once_it_has_the_hosts_secrets(layou
         export_host(backup, OTHER, tmp_path / "new")
     assert not (tmp_path / "new").exists()
     shutil.copy(host.secrets("c"), backup.secrets("c"))
-    backup.anchored_at.unlink()
+    backup.anchor.unlink()
     for name in "new", "newer":
         again = export_host(backup, OTHER, tmp_path / name)
         assert again.secrets("c").read_bytes() == host.secrets("c").read_bytes()
@@ -69,6 +73,31 @@ def test_a_renamed_folder_is_no_copy(layout, tmp_path):
     export_all(layout, tmp_path / "out")
     export_all(Layout(layout.directory.rename(tmp_path / "renamed")), tmp_path / "again")
     assert (tmp_path / "again" / OTHER).exists()
+
+
+@pytest.mark.parametrize("chore", ["chmod", "chown", "touch", "link"])
+def test_looking_after_a_folder_makes_it_no_copy(layout, tmp_path, chore):
+    export_all(layout, tmp_path / "out")
+    eventually(lambda: (tmp_path / "now").touch() or is_later(tmp_path / "now", layout.anchor))
+    for number, path in enumerate([layout.directory, *layout.directory.rglob("*")]):
+        if chore == "chmod":
+            path.chmod(path.stat().st_mode & 0o700)
+        elif chore == "chown":
+            os.chown(path, os.getuid(), os.getgid())
+        elif chore == "touch":
+            os.utime(path)
+        elif path.is_file():
+            os.link(path, tmp_path / str(number))
+    export_all(layout, tmp_path / "again")
+    assert (tmp_path / "again" / OTHER).exists()
+
+
+def test_a_backup_that_is_written_over_the_folder_is_a_copy(layout, tmp_path):
+    backup = shutil.copytree(layout.directory, tmp_path / "backup")
+    export_all(layout, tmp_path / "out")
+    shutil.copytree(backup, layout.directory, dirs_exist_ok=True)
+    with pytest.raises(NetworkError, match="is a copy"):
+        export_all(layout, tmp_path / "again")
 
 
 def is_later(file, other):

@@ -230,6 +230,7 @@ def test_nothing_is_restored_in_the_first_folder_for_an_exported_part(
     assert command(billed.layout, "backup", part, backup := tmp_path / "backup") == 0
     first = Layout(tmp_path / "first")
     shutil.copytree(billed.layout.directory, first.directory, ignore=lambda *_: UNUSED)
+    first.anchor.unlink()
     export_host(first, "127.0.0.1", tmp_path / "exported")
     billed.supervisor.kill(part)
     assert command(first, "restore", part, backup) == 2

@@ -19,6 +19,7 @@ from entlink.runtime.config import (
     etcd,
     files,
     incarnations,
+    originals,
     placement,
     publishing,
     recorders,
@@ -167,7 +168,7 @@ def create_network(
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
         recorders.save_url(layout, records)
-        files.write_all(dict.fromkeys(map(layout.first_start, network.nodes), b""), files.PRIVATE)
+        originals.write_all([*map(layout.first_start, network.nodes), layout.anchor])
         if takeover:
             takeover.write_files(layout)
         save_network(layout, network)

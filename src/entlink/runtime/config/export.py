@@ -44,7 +44,7 @@ def _export(
     layout: Layout, hosts: Set[str] | None, folder_of: Callable[[str], Path]
 ) -> tuple[Network, list[Path]]:
     with files.locked(layout.directory):
-        may_be_outdated = originals.may_be_outdated(layout)
+        may_be_outdated = _may_be_outdated(layout)
         network, data, own = load_network(layout), None, None
         if is_settled(layout):
             own = {n for n, at in network.parts.items() if hosts is None or hosts & {*at.hosts}}
@@ -65,8 +65,8 @@ def _export(
             _check_is_not_behind(layout, network, parts[host], Layout(directory))
             if may_be_outdated and parts[host]:
                 _check_is_in_use(layout, network, Layout(directory))
-        if not may_be_outdated:
-            originals.note_current(layout)
+        if not (may_be_outdated or layout.is_exported):
+            originals.write_all([layout.anchor])
         exported = [part for some in parts.values() for part in some]
         incarnations.note_export(layout, network, exported)
         files.remove(map(layout.first_start, network.nodes.keys() & exported))
@@ -79,6 +79,16 @@ def _export(
                 first = target.network_file
                 files.write(first, data or layout.network_file.read_bytes(), files.PUBLIC)
     return network, [*directories.values()]
+
+
+def _may_be_outdated(layout: Layout) -> bool:
+    """Whether it is a copy of the first folder, and etcd cannot say which secrets it lacks."""
+    if not originals.is_copy(layout.anchor):
+        return False
+    with suppress(NetworkError):
+        if peek_network(layout).takeover and publishing.fetch(layout):
+            return False
+    return True
 
 
 def _check_secrets(layout: Layout, network: Network, parts: Set[str] | None) -> None:
@@ -132,7 +142,7 @@ def _check_is_in_use(layout: Layout, network: Network, target: Layout) -> None:
             "hosts may have later secrets, which this export would replace. "
             + ("Start etcd, which knows that. Or copy" if network.takeover else "Copy")
             + " secrets/PART.json and credentials/PART/ here from each host if any have changed "
-            f"since the backup, and then delete {layout.anchored_at}"
+            f"since the backup, and then delete {layout.anchor}"
         )
 
 

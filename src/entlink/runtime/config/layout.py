@@ -63,13 +63,8 @@ class Layout:
 
     @property
     def anchor(self) -> Path:
-        """An empty file of the first folder that never changes, so only a copy has a new time."""
+        """Tells the first folder from a copy of it. Each export makes it anew: see `originals`."""
         return self.directory / "anchor"
-
-    @property
-    def anchored_at(self) -> Path:
-        """It has the time of the anchor, when this folder last knew that it had all secrets."""
-        return self.directory / "anchored-at"
 
     def successor(self, part: str) -> Path:
         """It exists once a process of that part has learnt that it has been replaced."""
@@ -222,7 +217,7 @@ class Layout:
     def first_start(self, node: str) -> Path:
         """It exists from the network's creation until the node starts, or may start elsewhere.
 
-        No export has it, since an exported folder can also replace a lost host.
+        No export has it and no copy of it counts, since those can also replace a lost host.
         """
         return self.run / f"{node}.unstarted"
 

@@ -1,38 +1,58 @@
-"""Tells the first folder that has made exports from a copy of it, which may lack later secrets.
+"""Files that can be told from their copies, and so show that their folder is from no backup.
 
-No copy of a file keeps the time of its last change of status. The caller holds the folder's lock.
+Such a file holds the inodes and times of birth of itself and its folder. A new name, mode, owner or
+hard link changes none of those. A snapshot of a whole file system passes for the original.
 """
 
-from contextlib import suppress
+import ctypes
+import os
+import struct
+from collections.abc import Collection
+from pathlib import Path
 
-from entlink.runtime.config import files, publishing
-from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import peek_network
-from entlink.runtime.errors import NetworkError
-from entlink.system.paths import exists
+from entlink.model.time import SECOND
+from entlink.runtime.config import files
+from entlink.system.libc import libc
+
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("I76xqI164x")
+"""The mask and the time of birth."""
 
 
-def may_be_outdated(layout: Layout) -> bool:
-    """Whether it is a copy, and etcd cannot say which secrets it lacks."""
-    if not exists(layout.anchored_at) or _is_anchored(layout):
+def write_all(paths: Collection[Path]) -> None:
+    """Each is a new file, so an earlier one's content is no original even if it is written over it.
+
+    A power cut can leave them empty, and they are then neither originals nor copies.
+    """
+    files.write_all(dict.fromkeys(paths, b""), files.PRIVATE)
+    for path in paths:
+        path.write_bytes(_identity(path))
+    files.flush(paths)
+
+
+def is_original(path: Path) -> bool:
+    try:
+        return path.read_bytes() == _identity(path)
+    except FileNotFoundError:
         return False
-    with suppress(NetworkError):
-        if peek_network(layout).takeover and publishing.fetch(layout):
-            return False
-    return True
 
 
-def note_current(layout: Layout) -> None:
-    if not (layout.is_exported or _is_anchored(layout)):
-        files.write(layout.anchor, b"", files.PUBLIC)
-        files.write(layout.anchored_at, _anchors_time(layout), files.PUBLIC)
+def is_copy(path: Path) -> bool:
+    try:
+        return path.read_bytes() not in (b"", _identity(path))
+    except FileNotFoundError:
+        return False
 
 
-def _is_anchored(layout: Layout) -> bool:
-    with suppress(OSError):
-        return layout.anchored_at.read_bytes() == _anchors_time(layout)
-    return False
+def _identity(path: Path) -> bytes:
+    """Inodes alone would not do, as a deleted folder's are soon used again."""
+    return b"".join(b"%d %d\n" % (at.stat().st_ino, _born_ns(at)) for at in (path, path.parent))
 
 
-def _anchors_time(layout: Layout) -> bytes:
-    return b"%d\n" % layout.anchor.stat().st_ctime_ns
+def _born_ns(path: Path) -> int:
+    """It is 0 if the system does not say."""
+    found, statx = ctypes.create_string_buffer(_STATX.size), getattr(libc, "statx", None)
+    if statx is None or statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, found):
+        return 0
+    mask, seconds, ns = _STATX.unpack(found)
+    return int(seconds * SECOND + ns) if mask & _STATX_BTIME else 0

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from entlink.model.config import Start
 from entlink.model.names import link_name
-from entlink.runtime.config import files
+from entlink.runtime.config import files, originals
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
@@ -41,13 +41,14 @@ def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator
 
 
 def _use_up(note: Path) -> bool:
-    """Whether it was there. No later start finds it, even after a power cut."""
+    """Whether the original was there. No later start finds it, even after a power cut."""
     try:
+        is_original = originals.is_original(note)
         note.unlink()
         files.flush([note.parent])
     except OSError:
         return False
-    return True
+    return is_original
 
 
 def name_of_stop(mark: Path) -> str:
