@@ -1,6 +1,7 @@
 """What follows when the station or a record store shows that both of a link's disks are old."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.virtual.bills import bill, proof_of
 from entlink.lab.virtual.search.sweep import sweep
@@ -262,6 +263,15 @@ def test_a_known_loss_outlives_a_restart(disks, nodes):
     assert repeat.declined.reason is Reason.CATCHING_UP and repeat.id_may_be_in_use
 
 
+def test_a_station_that_has_only_heard_from_restored_disks_vouches_for_no_look_up():
+    cluster = lost_while_the_store_is_away(disks="restored")
+    cluster.run(5)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.1)
+    cluster.run(35)
+    assert cluster.operator("a").ask(wire.LookUp, order="a/app/mine").state == "catching_up"
+
+
 def test_a_power_cut_long_after_a_loss_leaves_no_order_needing_a_store():
     cluster = lost_while_the_store_is_away(disks="restored")
     cluster.run(cluster.nodes["a"].config.retention_s)
@@ -293,6 +303,34 @@ def test_own_ids_wait_for_an_absent_twin_only_if_the_other_store_is_shown_to_be_
     order = cluster.app("a").order("b", key(20), id="new")
     cluster.run(1)
     assert bool(order.declined) is (store == "emptied")
+
+
+@pytest.mark.parametrize("before", [["recorder.0"], ["recorder.0", "recorder.1"]])
+def test_own_ids_wait_for_no_store_that_has_left_the_network(before):
+    cluster = recorded_cluster(stores=2, seed=1)
+    finished_after_a_copy(cluster)
+    everyone = cluster.nodes["a"].config.recorders
+
+    def keep_only(names):
+        for node in cluster.nodes.values():
+            node.reload(replace(node.config, recorders={name: everyone[name] for name in names}))
+
+    for recorder in cluster.recorders:
+        recorder.kill()
+    keep_only(before)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.recorders[1].replace_store()
+    if "recorder.1" in before:
+        cluster.recorders[1].revive()
+    cluster.run(5)
+    early = cluster.app("a").order("b", key(20), id="early")
+    cluster.run(1)
+    assert early.declined.reason is Reason.CATCHING_UP
+    keep_only(["recorder.1"])
+    if "recorder.1" not in before:
+        cluster.recorders[1].revive()
+    cluster.run(5)
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]
 
 
 def test_a_refused_repeat_does_not_hide_the_lost_order_from_a_look_up():

@@ -64,6 +64,13 @@ class Found(NamedTuple):
     """Whether the answers rule out any other order of that name."""
 
 
+class _AboutOpen(NamedTuple):
+    whole: AskOpen
+    take: TakeCopies
+    unanswered: set[int]
+    """The `ref`s of its parts."""
+
+
 @dataclass(slots=True)
 class _Caller:
     connection: ClientConnection
@@ -99,13 +106,14 @@ class Recording:
         self.started_at = NEVER
         self._backlogs = Backlogs(host.log.ledger)
         self._questions = Questions(self._tell)
-        self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
+        self._about_open: dict[str, _AboutOpen] = {}  # by link
         host.audience.ask_about_open = self._ask_about_open
         self._is_named = self._marks_next = False
         self._earlier_links: set[str] | None = None
 
     def configure(self, config: NodeConfig) -> None:
         stores = sorted({recorder.store for recorder in config.recorders.values()})
+        are_others = self._stores != {*stores}
         self._backlogs.configure(stores)
         self._note_new_links(config.start.is_first and not config.incarnation)
         self._host.audience.is_expected = bool(stores)
@@ -116,6 +124,9 @@ class Recording:
         for caller in self._greeted():
             if self._store_of(caller.recorder, caller.token_digest) != caller.store:
                 self._deny(caller, "this token has been withdrawn")
+        for whole, take, unanswered in [*self._about_open.values()] if are_others else ():
+            if unanswered and whole.link in self._links:
+                self._ask_about_open(whole, take)
 
     def troubles(self, now: int) -> dict[str, str]:
         """By store, for the node's report."""
@@ -326,9 +337,10 @@ class Recording:
                 self._use(link)
                 take(answer, not unanswered, now)
 
-        for ref in self._about_open.get(link, ()):
+        for ref in self._about_open[link].unanswered if link in self._about_open else ():
             self._questions.withdraw(ref)
-        self._about_open[link] = unanswered = set[int]()
+        unanswered = set[int]()
+        self._about_open[link] = _AboutOpen(whole, take, unanswered)
         for start in range(0, len(orders) or whole.reach is not None, _ORDERS_A_QUESTION):
             some = orders[start:][:_ORDERS_A_QUESTION]
             reach = whole.reach if start + len(some) == len(orders) else None
