@@ -698,3 +698,7 @@ These changes have had no second reader.
 ## A copy of a new first folder
 
 `test_nothing_is_restored_in_the_first_folder_for_an_exported_part` deletes `anchor` in the copy that it exports from, as an operator must. Its assertions are the same.
+
+## A held look-up in the search
+
+The search's last check of look-ups counts only answers about the names that it asked for. It crashed on an earlier question that a node had held for its stores. The audit still judges those answers.

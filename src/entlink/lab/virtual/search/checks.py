@@ -305,6 +305,7 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
         application.nudge()
     cluster.loop.run_until(cluster.loop.now + PROBE_ANSWER_NS)
     answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
+    answers = [each for each in answers if each.order in links]  # Others' may have been held.
     count = len(answers) + sum(both_disks_lost(case.strikes, links[name]) for name in damaged)
     if count < 2 * len(links):
         yield Failure("look_up_unanswered", f"{count} of {2 * len(links)} were answered")
