@@ -11,7 +11,7 @@ import entlink
 from entlink.cli import main
 from entlink.client.events import OrderAcknowledged, OrderRefused
 from entlink.client.outbox import Outbox
-from entlink.wire.client_messages import LookUp
+from entlink.wire.client_messages import GetReceiver, LookUp
 from tests.support.cluster import PATIENCE_S, eventually
 
 TERMS = {"pairs": 2, "min_fidelity": 0.7, "deadline_ms": 1000 * PATIENCE_S, "wait": True}
@@ -77,6 +77,25 @@ def test_no_call_waits_for_a_look_up_that_its_node_holds_back(cluster, monkeypat
         bob.accept("a/alice/held")
         outcomes += [pool.submit(read, bob.receive(timeout_s=PATIENCE_S)) for _ in range(2)]
         assert {each.result() for each in outcomes} == {"fulfilled"}
+
+
+def test_a_question_that_the_deadline_cuts_short_blames_no_link(cluster, monkeypatch):
+    asked, send = [], Outbox.send
+
+    def hold_later_questions(outbox, request, by=0):
+        asked.extend([request] * (type(request) is GetReceiver))
+        if type(request) is not GetReceiver or len(asked) == 1:
+            send(outbox, request, by)
+
+    def names_the_last_refusal():
+        asked.clear()
+        with pytest.raises((entlink.Refused, entlink.Unanswered)) as raised:
+            alice.create_measure("b", "bob", id="late", **TERMS | {"deadline_ms": 1500})
+        return raised.value.reason is entlink.Reason.NOT_ACCEPTING and len(asked) > 1
+
+    monkeypatch.setattr(Outbox, "send", hold_later_questions)
+    with connect(cluster, "a", "alice") as alice:
+        eventually(names_the_last_refusal)
 
 
 def test_an_own_id_is_not_used_up_while_the_other_node_is_down(cluster):

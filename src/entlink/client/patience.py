@@ -38,6 +38,10 @@ _CUT_OFF = Refused("", refusals.refusal(Reason.LINK_DOWN))
 _LONG_LINE = Refused("", Quote(0.0, Reason.OVERLOADED, 100.0, cause=Cause.QUEUE))
 
 
+class OutOfTime(Exception):
+    """An attempt has used up the call's time before it could make a try."""
+
+
 @dataclass(eq=False)
 class Waiter:
     """One call. Its `terms` have been checked, and their deadline runs from `called`."""
@@ -119,6 +123,9 @@ class Patience:
                     terms, submitted = waiter.remainder(self._clock())
                 try:
                     return (yield from attempt(terms, submitted))
+                except OutOfTime:
+                    waiter.ensure_wanted(session)
+                    break
                 except Unanswered as silence:  # Both nodes have restarted with the try on its way.
                     if waiter.id is not None or silence.reason is not Reason.NODE_UNREACHABLE:
                         raise

@@ -35,7 +35,7 @@ from entlink.client.errors import (
     may_be_interrupt,
 )
 from entlink.client.live_order import LiveOrder
-from entlink.client.patience import Waiter
+from entlink.client.patience import OutOfTime, Waiter
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
@@ -228,7 +228,7 @@ def _once_welcome(
     ((peer, receiver),), session = waiter.receivers, client.session
     name, why, by = session.name_of(waiter.id), refusal(Reason.LINK_DOWN), waiter.last_try_at
     began = now_ns()
-    with suppress(NodeBusy, NodeUnreachable):
+    try:
         ref = session.ask_aside(
             wire.GetReceiver, now_ns(), peer=peer, receiver=receiver, id=waiter.id
         )
@@ -237,6 +237,9 @@ def _once_welcome(
         else:
             why = refusal(Reason.NOT_ACCEPTING if places is None else Reason.OVER_RECEIVER_LIMIT)
         waiter.is_heard = True
+    except (NodeBusy, NodeUnreachable) as error:
+        if isinstance(error, NodeUnreachable) and session.connected and now_ns() >= by:
+            raise OutOfTime from None  # A question that came too late shows no link to be down.
     if why.reason:
         with suppress(NodeBusy, NodeUnreachable):
             ref = session.ask_aside(
