@@ -695,6 +695,7 @@ These changes have had no second reader.
 - tests/link/test_hand_overs.py replaces test_stall_meter.py, whose subject is gone. Its test that nodes which start together are no spell has no successor.
 - `test_a_machine_that_misses_hand_overs_is_full_at_less_lateness` replaces the test of the limit beside a busy disk. The tests of the supervisor's guess at such a disk went with that guess.
 - Four budgets of bytecodes rose by 50 to 100, for the checks of each herald and order.
+
 ## A copy of a new first folder
 
 `test_nothing_is_restored_in_the_first_folder_for_an_exported_part` deletes `anchor` in the copy that it exports from, as an operator must. Its assertions are the same.
