@@ -151,11 +151,8 @@ class Conversation:
             elif kind not in LiveOrder.news or (kind is wire.Status and message.ref is not None):
                 self._receive(message, now)
             elif order := orders.known.get(message.order) or self._recall(message, now):
-                if kind is wire.Acknowledged or kind is wire.Refused:
-                    if message.stands_ms:
-                        self._holdback.note(order.peer, message.stands_ms, now)
-                    if (kind is wire.Refused or self._holdback.streaks) and order.request:
-                        self._holdback.note_answer(order.request, message, now)
+                if (kind is wire.Acknowledged or kind is wire.Refused) and message.stands_ms:
+                    self._holdback.note(order.peer, message.stands_ms, now)
                 order.receive(message, now)
                 orders.review(order)
         if orders.has_backlog:

@@ -42,11 +42,6 @@ class LiveOrder(Deciding, eq=False, kw_only=True):
     _resumed_at: int = -NEVER
     _ending: wire.Status | None = None  # This outcome waits for the last pairs.
 
-    @property
-    def request(self) -> wire.Order | None:
-        """What it has asked of the node, until that is acknowledged."""
-        return self._request
-
     # The ways to begin
 
     def place(self, request: wire.Order, *, may_repeat: bool) -> None:

@@ -104,9 +104,7 @@ class Session(Conversation):
         if id is not None:
             self._ensure_unused(self._own_prefix + id)
             request.called = called
-        holdback = self._holdback
-        may_hold_back = holdback.streaks or peer in holdback.turns
-        if may_hold_back and (quote := holdback.objection(request, may_repeat)):
+        if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
             request.id = id or self.lanes.made_up_id()  # A lane numbers only what is sent.
             order = self._orders.new(self._own_prefix + request.id, peer, True, kind_of(terms))
             order.withhold(request, quote, now)

@@ -121,7 +121,7 @@ class Order(_Request, omit_defaults=True):
     bases: Bases = DEFAULT_BASES
     lifeline: Lifeline = ""
     withheld: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] | UnsetType = UNSET
-    """How many orders for this peer the client has refused for `cpu` since the last, unsent."""
+    """How many orders for this peer the client has not sent since the last, for `stands_ms`."""
     new_id: bool = False
     """The ID starts with the client's own and `~`, and the client has used it for no other."""
     unique_id: bool = False
@@ -133,8 +133,6 @@ class Order(_Request, omit_defaults=True):
 
     The order is refused as `cancelled` if anyone has cancelled its name since then.
     """
-    withheld_for_delay: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] = 0
-    """As `withheld`, for like orders to which it has repeated a refusal for `delay`."""
 
 
 class WatchCancels(_Request):
