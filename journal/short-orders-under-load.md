@@ -25,18 +25,17 @@ Two things made the nodes' queues worse than they had to be.
 |---|---|
 | A short order whose two steps alone rule it out gets its flow's last refusal again, with no plan (`policy/slow_steps.py`). | Judging such a refusal takes 50 to 140 µs. With the next row, load 8 went from 2,690 to 3,643 orders a second, and to 3,137 in a traced run. |
 | The opening's spread has no floor from the line. | 36.6% became 40.7% with 20 s withheld from each run, and 77.0% became 78.1% beside the first change. Both are within the noise. A virtual test shows the mechanism. |
-| The client library repeats a refusal for delays to like orders, once the node has given it for 0.4 s (`client/holdback.py`). | At half of the size and load 8, 1,894 and 1,998 orders a second against 1,925 and 1,598, on 4% fewer cores. Its refusals then stood for 150 ms, and not 60. In a virtual test, under a third of a hopeless flow's orders reach the policy. |
 | A flow that has paid for a slow step skips the node's line again (`link/line.py`). | One step of 2 ms had sent all of its later orders through the line, for a mean of 0.56 ms. That was 17% of the orders at load 8, and is 3%. We could not see it in the goodput. |
 
-At half of the size on 16 cores, the first three changes took load 4 from 58% to 83%, and load 8 from 1,440 to 2,424 orders a second, in one pair each. Five later runs at load 4 gave 68 to 82%.
+At half of the size on 16 cores, the first two changes, with the library's repeats of the next section, took load 4 from 58% to 83%, and load 8 from 1,440 to 2,424 orders a second, in one pair each. Five later runs at load 4 gave 68 to 82%.
 
 The final code then ran in turn with 0.6.0 on 32 cores, whose host was busy. A cell has the orders a second, with the withheld CPU seconds in brackets. Those differ so much that no ratio is sure.
 
 | | Load 4, of 4,820 offered | Load 8 |
 |---|---|---|
 | 0.6.0 | 18 (132); 2,592 (13); 2,630 (13) | 529 (56); 4 (107); 2,483 (3) |
-| Now | 1,393 (59); 3,614 (6); 3,569 (3) | 3,076 (18); 2,341 (35); 2,965 (29) |
-| Now, without the library's repeats | | 3,596 (0); 1,926 (34); 1,575 (44) |
+| These changes, with the library's repeats | 1,393 (59); 3,614 (6); 3,569 (3) | 3,076 (18); 2,341 (35); 2,965 (29) |
+| Without those repeats | | 3,596 (0); 1,926 (34); 1,575 (44) |
 
 **Load 4 misses its target,** with 74 to 75% in the quieter runs, and 81% in the one earlier run that had nothing withheld. Load 8 had no quiet run with the final code, so its target is not shown. All of the final code's audits were clean.
 
@@ -51,7 +50,8 @@ The host's withheld time matters more than any of these. With 18 to 32 CPU secon
 | Each node on a CPU of its own, in turn with none within one replay | 64% against 65%. Waits for a CPU rose from 28 to 50 µs. |
 | A receiver's verdict that shares the next sync, on nodes that shed no load | 73 and 82% against 77 and 69%, and 1 to 4% less CPU time for that goodput. |
 | A station's head start that shrinks whenever its timer runs late | On a full metro it spun for 12 µs a herald, and not 78, but heralds left 180 µs later. That saves 0.5% of the machine, so we left it out. |
-| Offers that stand for 1 s, as in the trials above | The manual says 200 ms. A refusal is now repeated without its offers after that time. |
+| The client library repeats a refusal for delays to like orders, once the node has given it for 0.4 s. The commit "Refuse orders that are too short without judging each" has it. | At half of the size and load 8, it first gave 1,894 and 1,998 orders a second against 1,925 and 1,598. But it then lost four pairs of four: 2,207, 1,854, 2,022 and 2,434 against 2,635, 2,390, 2,153 and 2,737. Its refusals had no offers, and it needed a new field in the client protocol, so we took it out. |
+| A refusal that stands for up to 1 s, and without its offers after 200 ms, as in the trials above | The contract promises an offer. With 200 ms, load 8 gave 1,835 and 2,243 against 1,670 and 1,891, and load 4 gave 92 and 79% against 91 and 89%. So it gained nothing that we could see. |
 | Repeating a refusal for a quarter of its streak's time, from the start | A cut of 50 ms left a tail of refusals, which a test found. |
 
 We suspected the load generator's own long turns too. Its longest regular ones write 200 records, in 0.3 to 0.6 ms. Its watch for freezes takes 6% of its time, and nothing else stands out.

@@ -193,16 +193,15 @@ def count_calls(monkeypatch, owner, name):
     return calls
 
 
-@pytest.mark.parametrize("is_made_up", [False, True])
-def test_orders_that_are_too_short_are_seldom_judged_but_all_counted(is_made_up, monkeypatch):
+def test_orders_that_are_too_short_are_seldom_judged_but_all_get_offers(monkeypatch):
     cluster, orders = Cluster([FAST], timing=USUAL), []
-    asked, judged = (count_calls(monkeypatch, Admission, name) for name in ("admit", "judge"))
-    for pause_s in [0.005] * 600 + [0.25, 0.1]:
-        orders.append(cluster.app("a").order("b", pairs(1, 6), is_made_up=is_made_up))
+    judged = count_calls(monkeypatch, Admission, "judge")
+    for pause_s in [0.005] * 600 + [0.1]:
+        orders.append(cluster.app("a").order("b", pairs(1, 6)))
         cluster.run(pause_s)
     assert all(order.declined.chance < 0.95 for order in orders)
-    assert orders[-1].declined.counter_offers
-    assert len(judged) < 100 and (len(asked) < 200 or not is_made_up)
+    assert all(order.declined.counter_offers for order in orders)
+    assert len(judged) < 100
     (served_link,) = cluster.nodes["a"].node.links
     counted = {cause: series.count for (*_, cause), series in served_link.tally.setbacks.items()}
     assert counted == Counter(order.declined.cause for order in orders)

@@ -9,36 +9,33 @@ import math
 from msgspec.structs import replace
 
 from entlink.model.orders import Cause, Quote
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS
 from entlink.policy.duration import risk
 from entlink.policy.job import Job
 
 FOR_SLOW_STEPS = Cause.DELAY, Cause.CPU, Cause.DISK
-_STANDS_NS, _LONGEST_NS = 200 * MS, SECOND
-"""Each repeat prolongs a refusal, but not its offers. Planning those delays others' orders."""
+_STANDS_NS = 200 * MS
 
 
 class SlowRefusal:
-    __slots__ = ("_at", "_of_chance", "_terms", "quote", "until")
+    __slots__ = ("_of_chance", "_terms", "quote", "until")
 
     def __init__(self, job: Job, quote: Quote, now: int) -> None:
         self.quote, self.until = quote, now + _STANDS_NS
-        self._terms, self._at = job.terms, now
+        self._terms = job.terms
         if_ready = _chance_if_ready(job, now)
         self._of_chance = quote.chance / if_ready if if_ready > quote.chance else 1.0
 
     def has_offers_for(self, job: Job, now: int) -> bool:
-        return now < self._at + _STANDS_NS and job.terms == self._terms
+        return now < self.until and job.terms == self._terms
 
     def repeat(self, job: Job, cause: Cause, now: int) -> Quote | None:
         """Refuse a short job that is too slow for this `cause`, whatever the link does."""
-        if now >= self.until or cause is not self.quote.cause or job.terms != self._terms:
+        if not self.has_offers_for(job, now) or cause is not self.quote.cause:
             return None
         if (chance := _chance_if_ready(job, now)) >= job.terms.confidence:
             return None
-        self.until = min(now + _STANDS_NS, self._at + _LONGEST_NS)
-        offers = self.quote.counter_offers if self.has_offers_for(job, now) else ()
-        return replace(self.quote, chance=chance * self._of_chance, counter_offers=offers)
+        return replace(self.quote, chance=chance * self._of_chance)
 
 
 def _chance_if_ready(job: Job, now: int) -> float:
