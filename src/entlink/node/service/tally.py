@@ -178,9 +178,9 @@ class Tally:
         may_be_lost = third_copy.has_lost_orders and third_copy.may_be_in_use(name, now)
         return (is_cut_off or book.has_gaps or may_be_lost) and not book.has(name)
 
-    def count_withheld(self, app: str, orders: int, cause: Cause) -> None:
-        """The application's client has repeated a refusal for this cause to so many orders."""
-        if series := self.setbacks.get((app, "refused", Reason.OVERLOADED, cause)):
+    def count_withheld(self, app: str, orders: int) -> None:
+        """The application's client has repeated a refusal for `cpu` to so many orders."""
+        if series := self.setbacks.get((app, "refused", Reason.OVERLOADED, Cause.CPU)):
             series.count += orders
             if series.recent and (last := series.recent[-1]).refusal:
                 again = flow_of(last.ticket.name), last.ticket, last.refusal.answer.quote, last.at
