@@ -22,7 +22,7 @@ Each end of each hand-over was traced in `tidewater --load 10 --scale 0.5` on 16
 ## The design
 
 - link/hand_overs.py counts the heralds that are read over 4 ms late, and the applications that take pairs so late, in six lengths. It replaces link/stalls.py and `Plan.doubt`.
-- One node's or link's stalls count once. Applications count only up to twice the nodes' stalls. Nothing counts unless timers run late too. So no faulty part can shut a machine.
+- One node's or link's stalls count once. Applications count only up to twice the nodes' stalls, and as no longer than the longest of those. Without that last bound, one late reader had other links' orders of confidence 0.99 refused. Nothing counts unless timers run late too. So no faulty part can shut a machine.
 - The memory grows with the spell, up to 8 s. The risk is multiplied by up to four while the machine's failures exceed those stated.
 - The pace's limit of lateness follows the missed hand-overs, from 0.66 to 1.43 ms. That replaces the supervisor's guess at a busy disk.
 - A link's debt is a second estimate, which refuses an order if it is below the confidence. It was raised to the confidence before.

@@ -94,6 +94,14 @@ def test_a_slow_application_counts_only_as_far_as_the_nodes_stall(part):
     assert 1.5 * before <= record.stalls.later_than(30 * MS) <= 5 * before
 
 
+def test_a_slow_application_cannot_make_brief_stalls_long():
+    now = run(record := record_of(), SECOND, 10, 0.05, 1)
+    for _ in range(1000):
+        record.taken(60 * MS)
+    record.review(now)
+    assert record.stalls.later_than(50 * MS) < 2e-4
+
+
 def test_stalls_count_for_more_while_more_orders_fail_than_were_stated():
     now = run(record := record_of(), SECOND, 10, 0.02)
     before = record.stalls.part

@@ -14,7 +14,7 @@ from entlink.model.time import MS, SECOND
 
 _CELLS = range(-RECORD_CELLS, 0)
 STALLED_AT, _LATE_AT, _NODE, _LINK, _SINCE, _FAILED, _STATED = _CELLS[:7]
-_STALLS, _SPAN, _SEEN, _CREDIT, *_LONGER = _FADING = _CELLS[7:]
+_STALLS, _SPAN, _SEEN, _CREDIT, _LONGEST, *_LONGER = _FADING = _CELLS[7:]
 _MEMORY_NS, _MEMORY_STALLS = 8 * SECOND, 256
 """The figures rest on at most about so long a time, or so many stalls."""
 _CALM_ONES = 100
@@ -65,6 +65,7 @@ class HandOvers:
             cells[_SPAN] = min(cells[_SPAN], gap_ns)
         cells[_SEEN] += cells[_SINCE] + 1
         cells[_SINCE] = 0
+        cells[_LONGEST] = max(cells[_LONGEST], late_ns)
         cells[_CREDIT] += _APPLICATIONS_SHARE * late_ns
         self._count(late_ns)
 
@@ -72,7 +73,7 @@ class HandOvers:
         """An application may be slow or lie, so it counts only as far as the nodes stall too."""
         if STALL_NS < late_ns < min(self.cells[_CREDIT], HANDOVER_LIMIT_NS):
             self.cells[_CREDIT] -= late_ns
-            self._count(late_ns)
+            self._count(min(late_ns, max(int(self.cells[_LONGEST]), STALL_NS)))
 
     def admitted(self, chance: float) -> None:
         self.cells[_STATED] += 1 - chance
@@ -96,7 +97,8 @@ class HandOvers:
     def review(self, now: int) -> bool:
         """Returns whether `stalls` has changed by more than a wobble. One stall foretells none."""
         cells, old = self.cells[_CELLS[0] :], self.stalls
-        stalled_at, late_at, _, _, since, failed, stated, count, span_ns, seen, _, *longer = cells
+        stalled_at, late_at, _, _, since, failed, stated, count, span_ns, seen, *rest = cells
+        longer = rest[-len(_LONGER) :]
         self.stalls = NO_STALLS
         overdue_ns = _OVERDUE * span_ns / max(count - 1, 1) * (self.eased_at < stalled_at)
         is_lull = now - max(late_at, stalled_at) > max(_LULL_NS, overdue_ns)
