@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Terms
 from tests.support.answers import started
 from tests.support.open_bugs import fails_if
-from tests.support.virtual import ONE_PAIR, key
+from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.support.windows import Desk
 from tests.virtual.test_cancels_on_the_way import cancel, waiting_call
 from tests.virtual.test_limits import limit
@@ -87,3 +87,14 @@ def test_a_cancel_ends_the_call_of_a_client_that_is_away(restarts):
         cluster.run(1)
     cluster.app("a").resume()
     assert finish(cluster, [call]) == {"cancelled": 1}
+
+
+@fails_if("wait", "only the first in a line tries, and it has the least time left")
+def test_a_steady_excess_of_waiting_calls_keeps_the_link_busy(wait):
+    cluster, calls = started(), []
+    place = cluster.app("a").wait if wait else cluster.app("a").order
+    for _ in range(240):
+        calls.append(place("b", key(4, 300)))
+        cluster.run(0.005)
+    ends = finish(cluster, calls).elements() if wait else run_to_end(cluster, *calls)
+    assert [*ends].count("fulfilled") >= 40
