@@ -703,3 +703,7 @@ These changes have had no second reader.
 ## A held look-up in the search
 
 The search's last check of look-ups counts only answers about the names that it asked for. It crashed on an earlier question that a node had held for its stores. The audit still judges those answers.
+
+## Guards that hid each other
+
+A second reader found that two tests of whole machines' snapshots passed without their fixes, as another guard hid each fault. `test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop` now ages its link by a day first. `test_a_store_sees_that_whole_machines_have_gone_back_to_a_clean_stop` turns off the station's word on coverage.

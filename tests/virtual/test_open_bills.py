@@ -2,7 +2,7 @@
 
 from entlink.lab.virtual.bills import bill, proof_of
 from entlink.wire.queries import GetLevels
-from tests.support.bills import agreed, fulfil, recorded_cluster
+from tests.support.bills import DAY_NS, agreed, fulfil, recorded_cluster, step_clocks
 from tests.support.open_bugs import fails_if
 from tests.virtual.test_open_reports import TOO_GOOD
 from tests.virtual.test_usage_proofs import restart_both, unsupervised
@@ -37,6 +37,8 @@ def test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop(station_resta
     cluster = unsupervised()
     fulfil(cluster)
     agreed(cluster)
+    step_clocks(cluster, DAY_NS)  # Another rule doubts any loss in a link's first hour.
+    cluster.run(8)
     restart_both(cluster, "restart", "restart")
     machines = {node: (node.disk.snapshot(), node._last_mark) for node in cluster.nodes.values()}
     cluster.recorders[0].kill()

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.bills import bill, proof_of
 from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.search.trial import run_case
+from entlink.link.third_copy import ThirdCopy
 from entlink.link.usage import counting
 from entlink.wire.queries import GetLevels
 from entlink.wire.usage import HOUR_NS
@@ -71,7 +72,8 @@ def test_a_planned_stop_of_both_ends_leaves_a_cancelled_order_s_hour_complete(
     assert (row.outcome, row.doubted) == ("failed", True)
 
 
-def test_a_store_sees_that_whole_machines_have_gone_back_to_a_clean_stop():
+def test_a_store_sees_that_whole_machines_have_gone_back_to_a_clean_stop(monkeypatch):
+    monkeypatch.setattr(ThirdCopy, "_review_coverage", lambda *_: None)  # It would see that too.
     cluster, stopped = unsupervised(), {}
     for state in "complete", "presumed":
         fulfil(cluster)
