@@ -171,6 +171,11 @@ def ask_after(cluster, order, node, peer, how):
         asker.send(how, **place, terms=to_builtins(ONE_PAIR), submitted=cluster.loop.now)
     elif how in ("resume", "take_over"):
         asker.send("resume", order=name, peer=peer, through=1, take_over=how == "take_over")
+    elif how == "sync":  # It covers only what came before it, so it must not overtake the verdict.
+        cluster.run(Timing().stream.longest_ns / 1e9)
+        asker.send(how, ref=1)
+    elif how == "get_orders":
+        asker.send(how, ref=1, peer=peer)
     elif how == "accept":
         asker.send(how, ref=1, senders=["*/*"])
     elif how:
@@ -184,7 +189,7 @@ def ask_after(cluster, order, node, peer, how):
     "how", ["", "look_up", "get_orders", "cancel", "order", "resume", "take_over", "accept", "sync"]
 )
 def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, receiver, node, how):
-    lost = 0
+    lost = answered = 0
     cases = enumerate([0, 300, 600, 900, 5000] * 2 + [0, 100, 200] * 2)
     for seed, after_us in [*cases, *enumerate([150, 450, 1200], 10)]:
         cluster = Cluster([link()], seed=seed, timing=Timing(lifelines=True))
@@ -196,8 +201,9 @@ def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, rece
         cluster.run(0.01)  # What the nodes had sent still arrives.
         is_told = cluster.app(requester).session.settled or heard(cluster, receiver, order)
         is_told = is_told or any("fulfilled" in line.values() for line in asker.events)
-        is_told = is_told or (how == "sync" and asker.of_type("ok"))
+        is_told = is_told or (how == "sync" and node == requester and asker.of_type("ok"))
         assert not any("failed" in line.values() for line in asker.events)
+        answered += any(line.get("ref") == 1 and line["type"] != "error" for line in asker.events)
         asker.close()
         cluster.inject("kill_app", requester, for_s=1000)
         cluster.run(8)
@@ -205,3 +211,4 @@ def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, rece
         assert state == "fulfilled" or (state == "unconfirmed" and not is_told)
         lost += state == "unconfirmed"
     assert lost
+    assert answered or how in ("", "order", "resume", "take_over")  # Those have no `ref`.
