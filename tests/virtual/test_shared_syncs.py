@@ -1,9 +1,14 @@
 """While a node sheds load, a measured order's steps share the syncs that other orders need."""
 
+from random import Random
+from statistics import median
+
 import pytest
 
 from entlink.lab.audit import records
+from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.cpus import Cpus
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.link import leeway
 from entlink.link.ration import Ration
@@ -110,3 +115,24 @@ def test_only_a_node_that_sheds_load_puts_steps_off(monkeypatch, per_link_s, sha
 
 def test_the_seed_search_finds_nothing(shedding):
     assert not [result for result in sweep(range(30), 1, "seals") if result.failures]
+
+
+@pytest.mark.parametrize("idle", "bq")
+@pytest.mark.parametrize("terms", [key(10, 3000), ONE_PAIR], ids=["measured", "stored"])
+def test_a_flooded_node_s_idle_neighbour_waits_for_no_sync(idle, terms):
+    quiet = link(*sorted((idle, "h")), success_prob=3e-3)
+    cluster = Cluster([quiet, link("h", "z", success_prob=1e-2)], ("app", "flood"))
+    cluster.nodes["h"].cpus = Cpus(1, MS)
+    for at_s in arrivals(Random(1), 2.5, 500):
+        cluster.at(at_s, lambda: cluster.app("h", "flood").order("z", ONE_PAIR, is_made_up=True))
+    cluster.run(1)
+    waits_s = []
+    while cluster.now_s < 2.2:
+        assert cluster.nodes["h"].node.load.strain.gap_ns
+        began_s, order = cluster.now_s, cluster.app("h").order(idle, terms)
+        if run_to_end(cluster, order) == ["fulfilled"]:
+            while not recorded(cluster, records.Outcome, idle, order):
+                cluster.run(0.01)
+            waits_s.append(cluster.now_s - began_s)
+        cluster.run(0.1)
+    assert median(waits_s) < 0.06

@@ -39,7 +39,7 @@ def leeway_of(end: End, name: str, now: int) -> Leeway | None:
     step_ns = sync_ns + end.peer.usual_rtt_ns
     spare_ns = deadlines.remaining_ns(order, now) - _RESERVE_NS - _RESERVED_STEPS * step_ns
     ns = min(spare_ns // _PARTS, _LONGEST_NS)
-    return Leeway(ns, now + ns) if ns >= _SHORTEST_NS else None
+    return _leeway(end, ns, now) if ns >= _SHORTEST_NS else None
 
 
 def leeway_of_verdict(end: End, decided: Decided, now: int) -> Leeway | None:
@@ -51,4 +51,10 @@ def leeway_of_verdict(end: End, decided: Decided, now: int) -> Leeway | None:
     is_plain = order.terms.round is None and not (order.standing or end.replica.is_alone)
     if not is_plain or end.host.load.syncs.delay.usual_ns > _ORDINARY_SYNC_NS:
         return None
-    return Leeway(_STORED_VERDICT_NS, now + _STORED_VERDICT_NS)
+    return _leeway(end, _STORED_VERDICT_NS, now)
+
+
+def _leeway(end: End, ns: int, now: int) -> Leeway:
+    """A calm node may have no sync to share. It only allows for the wait of its busy peer."""
+    is_peers_alone = end.ration.theirs.gap_ns and not end.host.load.strain.gap_ns
+    return Leeway(ns, now if is_peers_alone else now + ns)
