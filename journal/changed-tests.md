@@ -707,3 +707,8 @@ The search's last check of look-ups counts only answers about the names that it 
 ## Guards that hid each other
 
 A second reader found that two tests of whole machines' snapshots passed without their fixes, as another guard hid each fault. `test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop` now ages its link by a day first. `test_a_store_sees_that_whole_machines_have_gone_back_to_a_clean_stop` turns off the station's word on coverage.
+
+## Malformed questions before two power cuts
+
+In `test_two_power_cuts_take_only_a_verdict_that_nobody_was_told`, the node dropped the `sync` and `get_orders` lines as malformed, so those cases tested nothing. They are now well-formed, and each question with a `ref` must be answered in some run.
+A `sync` covers only what reached its own node before it. So it now follows the verdict, and its `ok` counts only at the holder's node. A node that answers `sync` at once fails the test. This has had no second reader.

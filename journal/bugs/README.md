@@ -617,6 +617,7 @@ A node is short of CPU, or one client costs it too much.
 - [`failed` came a few milliseconds after the deadline, on a busy machine](outcome-waits-for-other-connections.md)
 - [The audit found late outcomes on a starved machine, for a third time](outcomes-queue-after-a-freeze.md)
 - [An overloaded hub failed what it admitted, and links that were up refused as `link_down`](overloaded-hub-fails-what-it-admits.md)
+- [A flooded node's idle neighbour waited for syncs that never came](idle-neighbour-waits-for-syncs.md)
 - [A flood after an idle second seemed cheap](flood-after-idleness-seems-cheap.md)
 - [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
 - [Quotes grew a node without limit](quote-flood-memory.md)
