@@ -18,6 +18,7 @@ Take-over and the bills hold, but a take-over is too slow and disturbs the other
 | 9cfd826e | a quarter, with two destroyed | 15%, 73% | 67.8% | 96.0% | 20 `late_outcome`, 7 `standstill` |
 
 Four smaller trials are listed below. The target is 99% of what the virtual cluster fulfils. With 1 ms more on every datagram, that is 99.8% of `field` at scale 1.
+Version 0.7.0 was played only [on 16 hosts](busy-hosts.md).
 
 ## The machines
 

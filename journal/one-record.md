@@ -53,7 +53,7 @@ Each cell pools runs that played side by side.
 | Two virtual CPUs that lose a third of their time, 32 lives | 566 and 631 | 408 and 390 | **0.91** |
 
 On two CPUs the excess lies in the first two seconds. In virtual time `fleeting` and `quick` end exactly as before, and `overload`, `crowded`, `uneven`, `rough`, `field` and `bright` within half a percent.
-[Sixteen busy hosts](busy-hosts.md) have their own entry. There this design failed 1.29 times what it stated, with a clean audit, where 0.6.0 failed 1.96 times. **But it fulfilled 70% of the orders in place of 82%, and its nodes took 8% more CPU time.**
+[Sixteen busy hosts](busy-hosts.md) have their own entry. There this design failed 1.25 to 1.7 times what it stated, where 0.6.0 failed 1.7 to 2.8 times, and some runs of both had late outcomes. **But it fulfilled about 0.85 times as many orders, and its nodes took a tenth more CPU time.**
 The loss is nearly all in orders with deadlines of 50 ms, which are refused for the risk of stalls although those that get in fail only about 2% of the time. So the risk is probably too high just after a burst, and too low before one.
 
 ## What failed
