@@ -148,17 +148,28 @@ def test_a_repeat_leaves_a_living_client_its_order_even_if_it_is_given_up(alice,
         assert not order.resumed and finish(order, bob)
 
 
+HOLDER = """
+import entlink, os, signal, time
+client = entlink.Client({credential!r}).connect()
+for _ in range(600):
+    try:
+        order = client.create_{mode}("b", "bob", **{terms})
+        os.kill(os.getpid(), signal.SIGSTOP)
+        input()
+    except entlink.Refused:  # A new link may have timed only its slow greetings.
+        time.sleep(0.1)
+"""
+
+
 @pytest.mark.parametrize("mode", ["measure", "keep"])
 def test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node(
     cluster, alice, bob, mode
 ):
     terms = KEY | {"pairs": 20_000}
-    client = f"entlink.Client({str(cluster.credential('a', 'alice'))!r}).connect()"
-    placed = f"import entlink, os; order = {client}.create_{mode}('b', 'bob', **{terms})"
-    script = f"{placed}; os.kill(os.getpid(), {signal.SIGSTOP:d}); input()"
+    script = HOLDER.format(credential=str(cluster.credential("a", "alice")), mode=mode, terms=terms)
     with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as holder:
         try:
-            os.waitpid(holder.pid, os.WUNTRACED)
+            assert os.WIFSTOPPED(os.waitpid(holder.pid, os.WUNTRACED)[1])
             cluster.supervisor.kill("a")
             cluster.supervisor.start("a")
             with alice(timeout_s=30, on_event=(seen := []).append) as second:

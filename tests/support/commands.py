@@ -13,9 +13,14 @@ def command(layout, *words):
 
 def await_link(layout, node, peer):
     """Until it serves, as an order then shows."""
-    eventually(lambda: is_ready(layout, node, peer))
-    eventually(lambda: is_ready(layout, peer, node))
+    await_ready(layout, node, peer)
     assert_serves(layout, node, peer)
+
+
+def await_ready(layout, node, peer):
+    """The node is asked again, as it may not have known at first that its peer has restarted."""
+    ends = (node, peer), (peer, node), (node, peer)
+    eventually(lambda: all(is_ready(layout, *end) for end in ends))
 
 
 def is_ready(layout, node, peer):

@@ -15,7 +15,7 @@ from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.runtime.parts import locks
 from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
-from tests.support.commands import await_link, command
+from tests.support.commands import await_link, await_ready, command
 from tests.support.hosts import as_0_5_0_left_it, leave_mark
 from tests.support.open_bugs import fails_if
 from tests.support.sites import AN_HOUR, SPARE, A, B, C
@@ -25,6 +25,7 @@ TRIANGLE = CHAIN | {("a", "c"): FAST}
 
 
 def finished_order(site, node, peer):
+    await_ready(site.first, node, peer)
     with (
         Client(site.first.credential(node, "alice"), timeout_s=PATIENCE_S) as alice,
         Client(site.first.credential(peer, "bob"), timeout_s=PATIENCE_S) as bob,
