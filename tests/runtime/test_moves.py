@@ -19,7 +19,7 @@ from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
-from tests.support.commands import await_link, command
+from tests.support.commands import await_link, await_ready, command
 from tests.support.hosts import as_0_5_0_left_it, edit_hosts, leave_mark
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
 
@@ -82,6 +82,7 @@ def client(layout, node, app):
 
 
 def fulfil(layout, node, peer, id):
+    await_ready(layout, node, peer)
     with client(layout, node, "alice") as alice, client(layout, peer, "bob") as bob:
         bob.accept("*/alice")
         ours, theirs = alice.create_measure(peer, "bob", id=id, **SMALL), bob.receive()
