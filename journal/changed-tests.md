@@ -712,3 +712,11 @@ A second reader found that two tests of whole machines' snapshots passed without
 
 In `test_two_power_cuts_take_only_a_verdict_that_nobody_was_told`, the node dropped the `sync` and `get_orders` lines as malformed, so those cases tested nothing. They are now well-formed, and each question with a `ref` must be answered in some run.
 A `sync` covers only what reached its own node before it. So it now follows the verdict, and its `ok` counts only at the holder's node. A node that answers `sync` at once fails the test. This has had no second reader.
+
+## Orders on links that were not ready
+
+[The causes](tests-that-fail-by-luck.md#orders-on-links-that-were-not-ready) have their own entry. These changes have had no second reader. No fault, limit or assertion went.
+
+- `await_link` needs both ends ready in one pass, and asks the ordering node last. It still orders only once.
+- The helpers `finished_order` and `fulfil` first wait for their link in the same way.
+- In `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node`, the holder repeats a refused order before the fault. The test now demands that it has stopped with its order.

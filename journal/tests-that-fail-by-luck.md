@@ -14,6 +14,7 @@ There is now one helper. It waits while the link is untested, and fails at once 
 
 `test_a_host_that_most_others_cannot_reach_loses_its_parts_in_spite_of_its_lease` had an order refused as `link_down` in one run of the suite. It waited for the link as soon as etcd had the move, while the old copy of the node still ran.
 By our reading it saw that copy's link ready, and ordered during the change. It now first waits for the old copy to end, which it demanded afterwards before.
+A second reader agrees: the failed run's log has the refusal within 0.2 s of the take-over, before the last warden had the new version. Both demands remain.
 
 ## The runs
 
@@ -46,6 +47,27 @@ Stalling the service and sparing the test found more than stalling both.
 - The one Hypothesis test is derandomised, and no test draws from the unseeded `random` module.
 - Counts of bytecodes depend on the caches that earlier tests have filled, but by 0.2% at most in the budgets. The tests that count pass with empty caches too.
 
+## Orders on links that were not ready
+
+A second search had a load of 60 to 170. Its best tool was a preloaded library that loses the datagrams of each new part's first 0.8 s, so that an order that does not wait for its link is refused.
+
+| Tests | Injected | Failures |
+|---|---|---|
+| All 518 of tests/takeover, on a real disk | nothing | None. |
+| The 111 of those that await a link | The stalls of the service, as above. Each link that seemed ready was watched for 2 s. | Two, in the first row below. No watched link changed its state, epoch or processes. |
+| About 870 of 1,227 on real processes in tests/runtime, client, monitor and bench, on a real disk | The same stalls. | One, in the second row. |
+| 42 of test_first_start.py | The same stalls, and its kills up to 2 s late. | None. |
+| 231 of tests/takeover on real processes, after the first fix | Late links. | None. |
+| 319, mostly of tests/runtime | Late links. | One, in the third row. |
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_a_host_whose_folder_may_be_from_an_earlier_stop_vouches_for_nothing` | It ordered once a restarted host's warden had reported, which says nothing of its links. | `finished_order` waits for its link. 15 of 15 cases of this test and the cut-off host's then passed under stalls. |
+| `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node` | The new link refused the holder's order, and the test took the holder's exit for its stop. In 40 runs under stalls it then failed 3 times, and passed 3 times with no holder. | The holder orders until it is admitted, and must have stopped. 60 of 60 passed. |
+| `test_parts_move_back_to_a_host_that_was_only_paused` | It waited for one link and ordered on another. | `fulfil` waits for its link. 8 of 8 passed. |
+
+By reading, `await_link` could also believe a node that had yet to notice its peer's restart. It now asks that node again after the peer.
+
 ## What is left
 
-The drills, the long runs and the newest Python were not repeated. Four runs say little of a test that fails once in a hundred.
+The drills, the long runs and the newest Python were not repeated. Four runs say little of a test that fails once in a hundred. Late links were not tried on tests/bench, or on most of tests/client and tests/monitor.
