@@ -6,6 +6,7 @@ import pytest
 
 from entlink.link.load import Load
 from entlink.link.ration import Ration
+from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.wire.peer_messages import Strain
@@ -63,3 +64,24 @@ def test_a_flow_that_is_put_off_with_turns_to_spare_is_not_told_to_retry_in_the_
     for _ in range(100):
         load.book(True, 10 * SECOND)
     assert ration.objection(ticket, 10 * SECOND).retry_after_ms > 0
+
+
+@pytest.mark.parametrize(
+    ("cores", "orders_ahead", "deadline_ms", "waits"),
+    [(16, 10, 200, True), (16, 70, 200, False), (16, 70, 2000, True), (1, 12, 200, True)],
+)
+def test_a_modest_flow_joins_no_standing_line_that_would_take_much_of_its_deadline(
+    cores, orders_ahead, deadline_ms, waits
+):
+    load, ticket = Load(), Ticket("a/app/1", "app", Terms("keep", 8, 0.9, deadline_ms), (), 1)
+    load.cpu_ns = lambda: 1
+    neighbour, machine = Load(), Machine(cores / 200, 200, [0.0] * SHARED_CELLS)
+    neighbour.cpu_ns = load.cpu_ns
+    for each in load, neighbour:
+        each.share(machine)
+    ration = Ration(load, None)
+    ration.peer_says(Strain(GAP_NS, MS), SECOND)
+    assert not ration.objection(ticket, SECOND)
+    for _ in range(orders_ahead):
+        neighbour.book(True, 10 * SECOND)
+    assert (ration.objection(ticket, 10 * SECOND) is None) == waits

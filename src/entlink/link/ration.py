@@ -20,6 +20,10 @@ from entlink.wire.records import Ticket
 
 _NARROW_GAP_NS = 150 * MS
 """A wider gap means so many flows that the modest ones would fill the lines by themselves."""
+_WAITS_PER_DEADLINE = 16
+"""A longer wait in line gets many orders refused after all, and at a far higher cost."""
+_CHANCE_ORDERS = 16
+"""So many orders in front may be a burst that passes, so their time does not count."""
 _HEAD_START_NS = 50 * MS
 """Every flow counts as having paused for so long when a gap begins."""
 
@@ -121,8 +125,7 @@ class Ration:
             since = now - int(min(saved, SAVED_TURNS) * gap_ns / ticket.weight)
             self._take_turn(ticket, since, gap_ns)
             flow.is_modest = saved >= 1 or (flow.is_modest and not flow.refused)
-            is_rare = ticket.terms.deadline_ns > WIDEST_GAP_NS  # Its flow may never order again.
-            may_wait = is_rare or (flow.is_modest and gap_ns < _NARROW_GAP_NS)
+            may_wait = self._may_wait(flow, ticket.terms.deadline_ns, gap_ns, now)
             if may_wait or not self._load.puts_off(ticket, saved, now):
                 self._last = ticket, since
                 return None
@@ -144,6 +147,14 @@ class Ration:
     def _flow(self, ticket: Ticket) -> _Flow:
         name, first_at = flow_of(ticket.name), self._began_at - _HEAD_START_NS
         return self.flows.get(name) or self.flows.setdefault(name, _Flow(first_at))
+
+    def _may_wait(self, flow: _Flow, deadline_ns: int, gap_ns: int, now: int) -> bool:
+        """Whether an order whose turn has come may wait in line for its time."""
+        if deadline_ns > WIDEST_GAP_NS:  # Its flow may never order again.
+            return True
+        if not flow.is_modest or gap_ns >= _NARROW_GAP_NS:
+            return False
+        return self._load.wait_ns(True, -_CHANCE_ORDERS, now) < deadline_ns / _WAITS_PER_DEADLINE
 
     def _take_turn(self, ticket: Ticket, since: int, gap_ns: int) -> None:
         self._flow(ticket).turn_at = since + min(int(gaps_of(ticket) * gap_ns), WIDEST_GAP_NS)
