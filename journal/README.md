@@ -124,6 +124,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
 - [Syncs that wake nobody on a full machine](quiet-syncs.md)
 - [A stored order's end on a full machine](unhurried-ends.md)
+- [The standing line of a machine that is just full](standing-line.md)
 - [A lean turn](lean-turn.md)
 - [The hand-over's path, and a station's wake-ups](hand-over-path.md)
 - [What a key stream costs on a slow link](key-streams.md)

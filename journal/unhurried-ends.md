@@ -79,4 +79,4 @@ Together they ran in turn with their parent on 32 cores, on `tidewater --load 10
 - **An order with one hand-over needs 13 turns:** the order, half a `Request`, `Serve`, half an `Accepted`, two heralds, the receiver's `ack`, `Acked`, the verdict, two releases, the first sync's end, `Decided` and `Synced`.
   Merging two of them saves under 1% of an order, as the third row above and the quiet syncs both show.
 - **Each further hand-over costs about an eighth of an order,** counting both nodes, the station and both applications. Pairs that come one by one took 3.8 heralds an order, and 7 on links whose pairs last under 45 ms, where a full machine's plans let no pair wait. That is the [policy's](../docs/scheduling.md#stored-orders) choice.
-- **Three of six runs in memory fell into another state,** with 24 to 26 turns and a sixth more CPU time for an order. In the one that we traced, orders waited in the nodes' lines, the nodes themselves refused 0.9 orders for each fulfilled one, and the probes that follow refusals took 2 turns. We did not find what starts it.
+- **Three of six runs in memory fell into another state,** with 24 to 26 turns and a sixth more CPU time for an order. In the one that we traced, orders waited in the nodes' lines, the nodes themselves refused 0.9 orders for each fulfilled one, and the probes that follow refusals took 2 turns. [It was a standing line.](standing-line.md)
