@@ -45,8 +45,10 @@ A pair in which the host withheld 13 s from one side gave 1,035 and 1,507. Two p
 ## A surge inflates the cost
 
 Very late timers raise the price that an order books, so few begin while the earlier ones' work goes on. The cost is CPU time for each order begun, so it then trebles, and a virtual hub runs at half speed for a second or two. That happens in about one life of ten.
-The commit "Try keeping a surge's price from inflating an order's cost" took that hub from 452 orders to 494 over 42 lives, with none under 300.
-But with a third of the CPU time withheld, 1.16 to 1.21 times the stated number of orders failed, in place of 1.09. So it lost.
+The cost now rises only by what the price does not explain. That took the hub from 452 orders to 494 over 42 lives, with none under 300.
+On one slow CPU beside a flood, a modest application loses 4.6% of its orders to `cpu` and delays in place of 5.7%, over 32 lives. We did not time it by itself on real processes.
+**It may cost a little truth.** With a third of the CPU time withheld, 1.11 times the stated number of orders failed over 170 lives, against 1.07 over 178. The first 48 lives had shown 1.16 against 1.09, so we took it out once, and put it back when more lives halved the difference.
+With or without it, failures come in clusters there. A single life is far beyond its stated chances in 17 of those 170, and in 11 of the 178.
 
 ## What is left
 

@@ -239,6 +239,9 @@ class Capacity:
         is_paced = cells[_BOOKED_TO] - now < self._burst_ns() / 2  # by the calendar alone
         due_ns = cells[_SHARE] / allowed / max(cells[_RATE], 1 / _FORGETTING_NS)
         due_ns *= _FULL_LOAD if is_paced else 1
+        if due_ns > cost_ns < cells[_PRICE]:
+            # A surge's price lets few orders begin, while the work of earlier ones goes on.
+            due_ns = max(due_ns * cost_ns / cells[_PRICE], cost_ns)
         if cells[_SHARE] < allowed and now >= cells[_FULL_TO]:
             due_ns = min(due_ns, self._guess_ns)  # Much of the CPU time may be no order's.
         # Orders seem cheap while their work is yet to come, and while long delays get them refused.
