@@ -20,7 +20,7 @@ from entlink.model.brevity import is_brief
 from entlink.model.delays import STALL_NS
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
-from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.orders import Cause, CounterOffer, Quote, Reason
 from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import refusal
 from entlink.model.slot import Warmth
@@ -239,7 +239,19 @@ class Admissions:
                 return quote
         if reason:
             return refusal(reason)
-        return self._track_record.objection(ticket, end.clock.at_least(now))
+        quote = self._track_record.objection(ticket, end.clock.at_least(now))
+        return quote and self._with_less_confidence(request, quote, now)
+
+    def _with_less_confidence(self, request: Request, quote: Quote, now: int) -> Quote:
+        """A debt's refusal offers the order at a confidence that the debt allows, if it fits."""
+        link_now = self._end.clock.at_least(now)
+        ticket = self._track_record.eased(request.ticket, quote.chance, link_now)
+        job = self._job(ticket, request.deadline, now, request.stands_for)
+        job.limits = request.limits
+        answer = self._guarded(ticket, now, self.policy.quote, job, link_now)
+        same = CounterOffer(ticket.terms, min(answer.chance, quote.chance))
+        offers = answer.counter_offers if answer.reason else (same,)
+        return limits.bounded(replace(quote, counter_offers=offers))
 
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket

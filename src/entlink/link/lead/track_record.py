@@ -8,6 +8,8 @@ have made up for it. Each pair of applications has its own, so a faulty one harm
 import math
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from entlink.link.lead.short_orders import applications_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
@@ -77,6 +79,13 @@ class TrackRecord:
             return Quote(1 - debt.risk, Reason.OVERLOADED, left_ns // MS + 1.0, cause=Cause.DELAY)
         debt.failures, debt.rests_since = debt.failures - rests, debt.rests_since + rests * _REST_NS
         return None
+
+    def eased(self, ticket: Ticket, chance: float, now: int) -> Ticket:
+        """The order at the highest whole percent, up to `chance`, that no debt refuses."""
+        confidence = math.floor(100 * chance) / 100
+        ticket = replace(ticket, terms=replace(ticket.terms, confidence=confidence))
+        refusal = self.objection(ticket, now)
+        return self.eased(ticket, refusal.chance, now) if refusal else ticket
 
     def stated(self, ticket: Ticket, forecast: float, now: int, *, is_admitted: bool) -> float:
         """The lower of two estimates: the link's forecast, and what the debt allows."""
