@@ -720,3 +720,8 @@ A `sync` covers only what reached its own node before it. So it now follows the 
 - `await_link` needs both ends ready in one pass, and asks the ordering node last. It still orders only once.
 - The helpers `finished_order` and `fulfil` first wait for their link in the same way.
 - In `test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node`, the holder repeats a refused order before the fault. The test now demands that it has stopped with its order.
+
+## The record of hand-overs
+
+- `timer_ran_late` now takes the timer's lateness. In `test_while_only_timers_are_late_a_burst_fades_sooner_than_a_long_spell` that is 40 ms, like the spell's longer stalls. With 5 ms the long spell [is now forgotten too](bugs/long-stalls-outlast-their-spell.md). This has had no second reader.
+- `test_nodes_that_start_together_are_no_spell_of_stalls` went with the meter of stalls. A second reader found that it had no successor, so it is back, in tests/link/test_load.py.

@@ -25,7 +25,7 @@ def run(record, since, for_s, part, mean_ms=10, where=anywhere, seed=0, has_late
     for now in range(since, since + round(for_s * SECOND), MS):
         late_ns = STALL_NS + random.expovariate(1 / mean_ms / MS) if random.random() < part else 0
         if late_ns and has_late_timers:
-            record.timer_ran_late(now)
+            record.timer_ran_late(int(late_ns), now)
         record.heralded(int(late_ns), *where(random), now)
         if now % (50 * MS) == 0:
             record.review(now)
@@ -66,7 +66,7 @@ def test_late_timers_of_two_nodes_begin_the_record_with_a_small_guess(is_one_nod
     machine = Machine(1, 40, [0.0] * SHARED_CELLS)
     one = HandOvers(machine)
     for ms in range(1000, 2000, 10):
-        (one if is_one_node else HandOvers(machine)).timer_ran_late(ms * MS)
+        (one if is_one_node else HandOvers(machine)).timer_ran_late(5 * MS, ms * MS)
     one.review(2 * SECOND)
     assert one.stalls.part < 0.011 and bool(one.stalls.part) != is_one_node
 
@@ -118,6 +118,31 @@ def test_stalls_count_for_more_while_more_orders_fail_than_were_stated():
 @pytest.mark.parametrize(("for_s", "is_forgotten"), [(0.3, True), (10, False)])
 def test_while_only_timers_are_late_a_burst_fades_sooner_than_a_long_spell(for_s, is_forgotten):
     now = run(record := record_of(), SECOND, for_s, 0.5) + 2 * SECOND
-    record.timer_ran_late(now)
+    record.timer_ran_late(40 * MS, now)
     record.review(now)
     assert (record.stalls.part < 0.1) == is_forgotten
+
+
+def test_each_punctual_hand_over_since_the_last_stall_lowers_the_risk():
+    now = run(record := record_of(), SECOND, 0.3, 0.3)
+    record.review(now)
+    before = record.stalls.part
+    for _ in range(2000):
+        record.heralded(0, "n0", "link0", now)
+    record.review(now)
+    assert 0 < record.stalls.part < before / 4
+
+
+@pytest.mark.parametrize(("every_ms", "is_forgotten"), [(50, True), (1000, False)])
+def test_long_stalls_are_over_once_the_timers_miss_several_of_them(every_ms, is_forgotten):
+    """One hand-over a second stalls, as nearly all orders are refused. Brief stalls go on."""
+    record, random = record_of(), Random(0)
+    for now in range(10 * SECOND, 15 * SECOND + 1, every_ms * MS):
+        record.timer_ran_late(100 * MS, now)
+        if now % SECOND == 0:
+            record.heralded(100 * MS, *anywhere(random), now)
+    record.review(now)
+    assert record.stalls.later_than(50 * MS) > 0.05
+    record.timer_ran_late(5 * MS, now := now + SECOND)
+    record.review(now)
+    assert (not record.stalls.part) == is_forgotten

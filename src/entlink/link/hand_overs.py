@@ -13,8 +13,8 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, SECOND
 
 _CELLS = range(-RECORD_CELLS, 0)
-STALLED_AT, _LATE_AT, _NODE, _LINK, _SINCE, _FAILED, _STATED = _CELLS[:7]
-_STALLS, _SPAN, _SEEN, _CREDIT, _LONGEST, *_LONGER = _FADING = _CELLS[7:]
+_LONG_AT, _LONG_GAP, STALLED_AT, _LATE_AT, _NODE, _LINK, _SINCE, _FAILED, _STATED = _CELLS[:9]
+_STALLS, _SPAN, _SEEN, _CREDIT, _LONGEST, *_LONGER = _FADING = _CELLS[9:]
 _MEMORY_NS, _MEMORY_STALLS = 8 * SECOND, 256
 """The figures rest on at most about so long a time, or so many stalls."""
 _CALM_ONES = 100
@@ -23,6 +23,8 @@ _GUESS_NS, _GUESS_SPAN_NS = 24 * MS, SECOND
 """If two nodes' timers run late, an empty record begins with one stall of this length."""
 _OVERDUE, _LULL_NS = 8, SECOND // 2
 """A spell is over once so many stalls are overdue, and the timers have had at least such a lull."""
+_LONG_NS, _GRAVE, _LONG_GAPS = 32 * MS, 0.02, 8
+"""If that part of the hand-overs stall so long, few orders get in to show that this has ended."""
 _ENDS, _APPLICATIONS_SHARE = 2, 2
 _SHARPNESS = 4
 """The next stall will not be just as long as the last, so each also counts a little as longer."""
@@ -82,7 +84,7 @@ class HandOvers:
         """Stalls harm orders in more ways than plans know, so they then count for more."""
         self.cells[_FAILED] += 1
 
-    def timer_ran_late(self, now: int) -> None:
+    def timer_ran_late(self, late_ns: int, now: int) -> None:
         """Only late timers tell stalls from slow messages, which are each link's own matter.
 
         They also show that the stalls go on, while those have all orders refused.
@@ -93,15 +95,20 @@ class HandOvers:
             self._begin(2, _GUESS_SPAN_NS, now)
             self._count(_GUESS_NS)
         cells[_LATE_AT] = self._late_at = float(now)
+        if min(late_ns, gap_ns := now - cells[_LONG_AT]) > _LONG_NS:  # and not the same stall
+            is_new = gap_ns > _MEMORY_NS
+            change_ns = (gap_ns - cells[_LONG_GAP]) / (_LONG_GAPS if cells[_LONG_GAP] else 1)
+            cells[_LONG_GAP], cells[_LONG_AT] = 0 if is_new else cells[_LONG_GAP] + change_ns, now
 
     def review(self, now: int) -> bool:
         """Returns whether `stalls` has changed by more than a wobble. One stall foretells none."""
-        cells, old = self.cells[_CELLS[0] :], self.stalls
+        cells, old = self.cells[STALLED_AT:], self.stalls
         stalled_at, late_at, _, _, since, failed, stated, count, span_ns, seen, *rest = cells
         longer = rest[-len(_LONGER) :]
         self.stalls = NO_STALLS
         overdue_ns = _OVERDUE * span_ns / max(count - 1, 1) * (self.eased_at < stalled_at)
         is_lull = now - max(late_at, stalled_at) > max(_LULL_NS, overdue_ns)
+        is_lull = is_lull or (old.part > _GRAVE and self._have_long_ones_ended(old, now))
         if now - stalled_at > _MEMORY_NS or (count > 1 and is_lull):
             self._forget(STALLED_AT, _NODE, _LINK, *_FADING)
         elif count > 1 and min(longer):  # Another node may be clearing the cells.
@@ -113,6 +120,13 @@ class HandOvers:
             is_near = all(abs(a - b) < b / 3 + _NEGLIGIBLE for a, b in zip(new, old, strict=True))
             self.stalls = old if is_near and old.part else new
         return self.stalls != old
+
+    def _have_long_ones_ended(self, stalls: Stalls, now: int) -> bool:
+        """Refusals make the stalls seem rare, so the timers say when a long one is overdue."""
+        cells = self.cells
+        lull_ns, gap_ns = now - max(cells[_LONG_AT], cells[STALLED_AT]), cells[_LONG_GAP]
+        is_overdue = gap_ns > 0 and lull_ns > max(_LULL_NS, _OVERDUE * gap_ns)
+        return is_overdue and stalls.later_than(_LONG_NS) > _GRAVE
 
     def _begin(self, stalls: int, span_ns: int, now: int) -> None:
         self._forget(_SINCE, _FAILED, _STATED, *_FADING)

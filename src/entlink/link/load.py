@@ -123,7 +123,7 @@ class Load(metaclass=Slotted):
             self._is_excused, late_ns = False, 0
         # Until a node's first order, its late timers may be the work of starting.
         if late_ns > STALL_NS and self._asked_at > -NEVER:
-            self.hand_overs.timer_ran_late(now)
+            self.hand_overs.timer_ran_late(late_ns, now)
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         if self.look(now):
             self._own.timer_ran(late_ns, min(spans, 0.25))
