@@ -1225,6 +1225,10 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A repeat was billed twice after a restore, by a restart or by a refusal](restart-forgets-a-known-loss.md)
 - [Waiting calls missed an idle link while the stores were late](waiting-call-waits-for-a-store.md)
 - [Own IDs waited for a store that had been removed](own-ids-wait-for-a-removed-store.md)
+- [After a known loss, a store that was behind could free a billed ID](power-cut-forgets-that-a-store-is-behind.md)
+- [Own IDs waited for recorders that the network did not have](own-ids-wait-for-recorders-to-come.md)
+- [A new link of a moved node needed a store after a power cut](new-link-counts-as-lost.md)
+- [The backup of an upgraded folder exported old secrets](upgraded-folder-has-no-anchor.md)
 - [A waiting call with its own ID blamed a sound link](late-question-blames-a-sound-link.md)
 - [A repeated ID made a second order after both disks were lost](repeated-id-after-two-lost-disks.md)
 - [A broken catch-up left an earlier history's orders at one end](archive-of-another-history-stays-at-one-end.md)

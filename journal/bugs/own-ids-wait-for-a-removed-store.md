@@ -6,6 +6,6 @@
 
 **Cause.** A link's question went to the stores that the network had when its session began.
 
-**Fix.** If a reload changes the stores, each question that is still open is put to the new set.
+**Fix.** If a reload removes a store, each question that is still open is put to the new set.
 
 **Test.** `test_own_ids_wait_for_no_store_that_has_left_the_network` in tests/virtual/test_witnesses_of_old_disks.py.

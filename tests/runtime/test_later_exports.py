@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -103,3 +104,16 @@ def test_a_backup_that_is_written_over_the_folder_is_a_copy(layout, tmp_path):
 def is_later(file, other):
     """Files are dated in steps of some milliseconds."""
     return file.stat().st_ctime_ns > other.stat().st_ctime_ns
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_backup_of_an_edited_folder_is_a_copy(layout, tmp_path, is_upgraded):
+    if is_upgraded:
+        layout.anchor.unlink()  # as 0.6.0 leaves it
+    changes.add_application(layout, "key")
+    backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup"))
+    changes.renew_application(layout, "key")
+    export_all(layout, tmp_path / "out")
+    with suppress(NetworkError):
+        export_all(backup, tmp_path / "again")
+    assert not (tmp_path / "again").exists()

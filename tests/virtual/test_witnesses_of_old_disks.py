@@ -388,3 +388,34 @@ def test_the_search_finds_a_station_that_is_no_witness(monkeypatch):
     monkeypatch.setattr(Milestones, "station_says", lambda m, _, now: says(m, Reached({}), now))
     results = sweep(range(99), 1, "histories")
     assert any(failure.kind == "contradiction" for each in results for failure in each.failures)
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_a_new_store_frees_no_id_that_restored_disks_have_lost(is_added):
+    cluster = recorded_cluster(stores=2, seed=1)
+    everyone = cluster.nodes["a"].config.recorders
+    cluster.recorders[1].kill()
+    for node in cluster.nodes.values():
+        node.reload(replace(node.config, recorders={"recorder.0": everyone["recorder.0"]}))
+    cluster.run(8)
+    copies, order = copy_disks(cluster), cluster.app("a").order("b", key(20), id="mine")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(12)
+    restart_applications(cluster)
+    cluster.recorders[0].kill()
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    for node in cluster.nodes.values():
+        node.is_restored = True
+    restart(cluster, copies)
+    cluster.run(3)
+    if is_added:
+        for node in cluster.nodes.values():
+            node.reload(replace(node.config, recorders=everyone))
+        cluster.recorders[1].replace_store()
+        cluster.recorders[1].revive()
+    cluster.run(5)
+    app = cluster.app("a")
+    repeat = app.session.place("b", "app", key(20), app.now(), id="mine", unique_id=True)
+    app.nudge()
+    cluster.run(1)
+    assert repeat.declined and repeat.id_may_be_in_use

@@ -17,6 +17,7 @@ SYNC_WITHIN_NS = 500 * MS
 """The milestone of a routine mark waits so long for a sync that some order needs."""
 STORE_LAG_NS = 3 * SECOND
 """A node ships its records 2 s before each routine mark, with the milestones that are then safe."""
+_KEPT_AS = {Topic.ADMISSIONS: Topic.LOST_ADMISSIONS, Topic.RECORDED: Topic.LOST_RECORDED}
 
 
 class Milestones:
@@ -50,6 +51,20 @@ class Milestones:
         recorded = relabelled(self._seen, Topic.RECORDED, Topic.ADMISSIONS)
         lacking = beyond(recorded, self._book.reach, Topic.ADMISSIONS)
         return {key: ms for key, ms in lacking.items() if key in admissions}
+
+    def unkept(self, lost: Reach) -> Reach:
+        """What witnesses have shown of these lost admissions, and the disks have yet to keep."""
+        shown = lost | relabelled(self.recorded(lost), Topic.ADMISSIONS, Topic.RECORDED)
+        news = Reach()
+        for topic, kept_as in _KEPT_AS.items():
+            news |= beyond(relabelled(shown, topic, kept_as), self._book.reach, kept_as)
+        return news
+
+    def recall(self, lineage: int) -> None:
+        """The disks stand in for the witnesses that once showed a loss in this lineage."""
+        for topic, kept_as in _KEPT_AS.items():
+            if ms := self._book.reach.get((kept_as, lineage)):
+                self._seen = joined(self._seen, {(int(topic), lineage): ms})
 
     def store_says(self, reach: Reach) -> None:
         self._seen = joined(self._seen, reach | relabelled(reach, Topic.ADMISSIONS, Topic.RECORDED))

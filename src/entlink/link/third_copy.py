@@ -37,6 +37,7 @@ _WAITED_PART = 10
 """An order waits for at most this part of its remaining time."""
 _MAX_REVIVED = 4096
 _OF_LOSSES = Topic.LOSSES, Topic.RESTORES
+_RESTORED, _DISMISSED = (int(Topic.RESTORES), 0), (int(Topic.DISMISSED), 0)
 
 _log = logging.getLogger("entlink.link")
 
@@ -104,7 +105,7 @@ class ThirdCopy:
 
     def _has_past(self, reach: Reach) -> bool:
         """Whether it has milestones from before both ends last restarted."""
-        lineages = (lineage for topic, lineage in reach if topic != Topic.RESTORES)
+        lineages = (key[1] for key in reach if key not in (_RESTORED, _DISMISSED))
         return any(lineage != self._book.lineage for lineage in lineages)
 
     def lost_admissions(self, now: int) -> Reach:
@@ -127,7 +128,7 @@ class ThirdCopy:
 
         Until then any ID that an application has chosen may be a billed order's.
         """
-        if self._is_answered:
+        if self._is_answered or self._audience.is_to_come:
             return False
         if self._spoken_at >= self._replica.cold_at:  # Its twin may be gone for good.
             return bool(beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS))
@@ -152,14 +153,24 @@ class ThirdCopy:
     def note_lost_history(self, now: int) -> None:
         """Call before the merge, after which the disks look whole again."""
         self._replica.lost_at = now
-        self._replica.save(Milestone({(int(Topic.RESTORES), 0): self._time_ms(now)}))
+        ms = max(self._time_ms(now), self._book.reach.get(_DISMISSED, 0) + 1)
+        self._replica.save(Milestone({_RESTORED: ms}))
+
+    def _dismiss_loss(self) -> None:
+        """No store knows an earlier order, so no later restart need wait for one."""
+        reach = self._book.reach
+        if (ms := reach.get(_RESTORED, 0)) > reach.get(_DISMISSED, 0) and not self._has_past(reach):
+            self._milestones.publish({_DISMISSED: ms})
 
     def _recall_loss(self, now: int) -> None:
         """The disks outlive whatever showed it. A time far ahead was read from a wrong clock."""
-        for (topic, _), ms in self._book.reach.items():
+        for (topic, lineage), ms in self._book.reach.items():
+            if topic == Topic.RESTORES and ms <= self._book.reach.get(_DISMISSED, 0):
+                continue
             age_ms = self._time_ms(now) - ms
             if topic in _OF_LOSSES and abs(age_ms) < self._audience.retention_ms:
                 self._replica.lost_at = max(self._replica.lost_at, now - max(age_ms, 0) * MS)
+                self._milestones.recall(lineage)
 
     def begin_session(self, now: int) -> None:
         """Call before any client can have an order."""
@@ -222,7 +233,9 @@ class ThirdCopy:
             self._heard_at = now if self._has_past(copies.reach) else self._heard_at
             if is_last:
                 self._answered_at = now
-                self._replica.saw_founding |= not self._has_past(self._checked)
+                if not self._has_past(self._checked):
+                    self._replica.saw_founding = True
+                    self._dismiss_loss()
             self._decide(None, now)
 
     def _is_lost(self, record: Record) -> bool:
@@ -294,6 +307,7 @@ class ThirdCopy:
             if reach.get((Topic.LOSSES, lineage), 0) < ms
         }:
             _log.warning("%s: both disks lack orders that they once had", self._book.link)
+        if lost and (new := new | self._milestones.unkept(lost)):
             self._milestones.publish(new)
 
     def _review_coverage(self, lost_ms: int) -> None:

@@ -103,6 +103,8 @@ class RecorderConfig(Struct, frozen=True):
     """Several recorders may share one."""
     token_digests: tuple[bytes, ...] = ()
     """SHA-256 of each token that is accepted. Without any, its store is just absent."""
+    is_to_come: bool = False
+    """Whether the network has yet to get it."""
 
 
 class ProcessorEnd(Struct, frozen=True):

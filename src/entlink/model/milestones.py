@@ -19,6 +19,12 @@ class Topic(IntEnum):
     """When the ends learnt that they lack admissions of that lineage."""
     RESTORES = 5
     """When a catch-up showed that both disks lack orders. Their lineage is unknown, and so 0."""
+    LOST_ADMISSIONS = 6
+    """The `ADMISSIONS` that a witness had and the disks lack, which outlive the witness here."""
+    LOST_RECORDED = 7
+    """Likewise its `RECORDED`."""
+    DISMISSED = 8
+    """The last of the `RESTORES` after which no store knew an earlier past, as of a new link."""
 
 
 Reach = dict[tuple[int, int], int]

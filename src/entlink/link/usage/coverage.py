@@ -49,6 +49,8 @@ _encode = msgpack.Encoder().encode
 class Audience:
     """A node's recorders."""
 
+    is_to_come: bool = False
+    """Whether the network has yet to get its recorders, so that no store has any order."""
     is_expected: bool = False
     """Whether the network has any."""
     is_present: bool = False

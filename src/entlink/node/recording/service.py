@@ -113,10 +113,11 @@ class Recording:
 
     def configure(self, config: NodeConfig) -> None:
         stores = sorted({recorder.store for recorder in config.recorders.values()})
-        are_others = self._stores != {*stores}
+        has_one_left = not self._stores <= {*stores}  # A new one cannot answer for the others.
         self._backlogs.configure(stores)
         self._note_new_links(config.start.is_first and not config.incarnation)
         self._host.audience.is_expected = bool(stores)
+        self._host.audience.is_to_come = any(r.is_to_come for r in config.recorders.values())
         self._host.audience.retention_ms = round(config.retention_s * 1000)
         if stores and not self._is_named:
             self._is_named = True
@@ -124,7 +125,7 @@ class Recording:
         for caller in self._greeted():
             if self._store_of(caller.recorder, caller.token_digest) != caller.store:
                 self._deny(caller, "this token has been withdrawn")
-        for whole, take, unanswered in [*self._about_open.values()] if are_others else ():
+        for whole, take, unanswered in [*self._about_open.values()] if has_one_left else ():
             if unanswered and whole.link in self._links:
                 self._ask_about_open(whole, take)
 

@@ -25,6 +25,7 @@ from entlink.runtime.config import (
     files,
     first_secrets,
     incarnations,
+    originals,
     outdated,
     publishing,
     recorders,
@@ -453,6 +454,8 @@ def _editing(
                 raise
         if moves:
             upkeep.follow_addresses(layout, load_network(layout), moves.keys())
+        if not exists(layout.anchor):  # Earlier releases wrote none.
+            originals.write_all([layout.anchor])
         if edit.saved or (was_settled and (network.takeover or peek_network(layout) == before)):
             mark_settled(layout)
 

@@ -84,7 +84,7 @@ def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, R
         tokens = (token(secret, number) for secret in shared.get(recorder_key(node, name), ()))
         digests = tuple(hashlib.sha256(each.encode()).digest() for each in tokens)
         configs[name] = RecorderConfig(store_of(network, name), digests)
-    return configs or {name: RecorderConfig(name) for name in FIRST_TWINS}
+    return configs or {name: RecorderConfig(name, is_to_come=True) for name in FIRST_TWINS}
 
 
 def add_first(network: Network, url: str, new_port: NewPort, spares: Sequence[str] = ()) -> None:
