@@ -31,6 +31,8 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A long order with holds left others too few qubits](long-hoard-leaves-too-few-qubits.md)
 - [Five answers that were untrue at the edges](quotes-untrue-at-the-edges.md)
 - [Doubt raised some chances](doubt-raised-chances.md)
+- [A refusal for past failures had no counter-offer](debt-refuses-without-an-offer.md)
+- [Long stalls had orders refused for seconds after their spell (partly open)](long-stalls-outlast-their-spell.md)
 - [Long-lived pairs kept no memory warm](long-lived-pairs-keep-no-warmth.md)
 - [A herald that a cut had delayed refused later orders](cut-herald-refuses-later-orders.md)
 - [A warm memory served only one fidelity](warm-memory-serves-one-fidelity.md)

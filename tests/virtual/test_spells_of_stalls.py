@@ -10,6 +10,7 @@ from entlink.lab.virtual.cpus import HOST
 from entlink.lab.virtual.injector import Moment
 from entlink.model.time import MS, US
 from entlink.runtime.faults import Fault
+from tests.support.open_bugs import fails_if
 from tests.support.virtual import SENSING, link
 from tests.virtual.test_full_machine import share_fulfilled
 
@@ -50,3 +51,9 @@ def share_served_after(life, stall_s, after_s, hiccups_per_s=0):
 @pytest.mark.parametrize("life", range(4))
 def test_brief_hiccups_do_not_prolong_a_spell_of_long_stalls(life):
     assert share_served_after(life, 0.12, after_s=2, hiccups_per_s=30) > 0.9
+
+
+@fails_if("are_long", "the record waits for a lull, and refusals leave it no hand-overs to see")
+def test_links_serve_as_soon_as_a_spell_of_stalls_has_ended(are_long):
+    for life in range(4):
+        assert share_served_after(life, 0.12 if are_long else 0.01, after_s=0.25) > 0.9
