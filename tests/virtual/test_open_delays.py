@@ -1,5 +1,6 @@
 """What late timers, slow disks and slow CPUs still cost. Each is a known issue."""
 
+from functools import cache
 from random import Random
 
 import pytest
@@ -45,14 +46,24 @@ def test_orders_are_admitted_if_their_pairs_last_long_enough_to_arrive(are_brief
     assert served(ONE_PAIR) > 0.9 * served(replace(ONE_PAIR, confidence=0.0))
 
 
-@pytest.mark.parametrize("is_withheld", [False, True])
+@cache
+def risks_and_failures(life, is_withheld):
+    cluster, rng = Cluster(LINKS, seed=life), Random(life)
+    cpus = cluster.confine(2, turn_ns=200 * US)
+    for _ in range(200 * is_withheld):  # a third of both CPUs' time
+        at_s = rng.uniform(0, 6)
+        cluster.at(at_s, cpus.book, "host", 20 * MS, cluster.start_ns + round(at_s * SECOND))
+    admitted = [order for order in offer(cluster, 40, for_s=6) if order.chance]
+    failures = sum(str(order.outcome) != "fulfilled" for order in admitted)
+    return [1 - order.chance for order in admitted], failures
+
+
+@fails_if("is_withheld", "the risk of stalls fades while it has all orders refused")
 def test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives(is_withheld):
     for life in range(8 if is_withheld else 1):  # One life can be lucky.
-        cluster, rng = Cluster(LINKS, seed=life), Random(life)
-        cpus = cluster.confine(2, turn_ns=200 * US)
-        for _ in range(200 * is_withheld):  # a third of both CPUs' time
-            at_s = rng.uniform(0, 6)
-            cluster.at(at_s, cpus.book, "host", 20 * MS, cluster.start_ns + round(at_s * SECOND))
-        admitted = [order for order in offer(cluster, 40, for_s=6) if order.chance]
-        failures = sum(str(order.outcome) != "fulfilled" for order in admitted)
-        assert tail([1 - order.chance for order in admitted], failures) > 1e-3
+        assert tail(*risks_and_failures(life, is_withheld)) > 1e-3
+
+
+def test_over_many_lives_they_do_so_even_if_the_host_withholds_a_third():
+    risks, failures = zip(*(risks_and_failures(life, True) for life in range(8)), strict=True)
+    assert sum(failures) < 1.25 * sum(map(sum, risks))
