@@ -725,3 +725,7 @@ A `sync` covers only what reached its own node before it. So it now follows the 
 
 - `timer_ran_late` now takes the timer's lateness. In `test_while_only_timers_are_late_a_burst_fades_sooner_than_a_long_spell` that is 40 ms, like the spell's longer stalls. With 5 ms the long spell [is now forgotten too](bugs/long-stalls-outlast-their-spell.md). This has had no second reader.
 - `test_nodes_that_start_together_are_no_spell_of_stalls` went with the meter of stalls. A second reader found that it had no successor, so it is back, in tests/link/test_load.py.
+
+## Single lives of a starved machine
+
+The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives` in which the host withholds CPU time now fails, as [the record of hand-overs swings](one-record.md#what-is-left). Its demand and seeds are unchanged, and it is a strict expected failure. A new test bounds the failures of the same eight lives together.
