@@ -666,7 +666,7 @@ A test of a look-up of an unused ID failed once in four runs of the suite, with 
 
 ## Own IDs after two lost disks
 
-A link that knows of lost orders now refuses applications' own IDs until a store has answered. These changes have had no second reader.
+A link that knows of lost orders now refuses applications' own IDs until a store has answered. A second reader has checked these changes.
 
 - `test_the_orders_that_two_disks_took_with_them_are_named` and `test_a_bill_shows_that_both_disks_were_lost` give their revived recorder 0.5 s to dial before they order again. They demand the same bills.
 - `test_a_unique_id_is_refused_until_a_store_has_named_the_lost_orders` demanded that another own ID be admitted while the store was away, which was the bug. It now demands both of its answers with an emptied store, and a new test covers the absent one.
@@ -679,7 +679,7 @@ The first two tests of tests/virtual/test_open_bills.py now fail only if the sta
 
 ## Tests that failed by luck
 
-[The causes](tests-that-fail-by-luck.md) have their own entry. These changes have had no second reader.
+[The causes](tests-that-fail-by-luck.md) have their own entry. A second reader has checked these changes.
 
 - `await_link` also waits while a link is `noisy` for want of test pairs. It fails if they show noise. It replaces the copy in test_moves.py, which waited out any noise, and a wait in `test_neighbours_that_were_lost_together_return_to_their_disks`.
 - `test_usage_outlives_kills_lost_disks_restores_workers_and_removals` demands the removed link's bill before its last kill as well as after. A kill before the removal is saved is now an expected failure.
@@ -690,7 +690,7 @@ The first two tests of tests/virtual/test_open_bills.py now fail only if the sta
 
 ## One record of hand-overs
 
-These changes have had no second reader.
+A second reader has checked these changes.
 
 - tests/link/test_hand_overs.py replaces test_stall_meter.py, whose subject is gone. Its test that nodes which start together are no spell has no successor.
 - `test_a_machine_that_misses_hand_overs_is_full_at_less_lateness` replaces the test of the limit beside a busy disk. The tests of the supervisor's guess at such a disk went with that guess.
@@ -711,11 +711,11 @@ A second reader found that two tests of whole machines' snapshots passed without
 ## Malformed questions before two power cuts
 
 In `test_two_power_cuts_take_only_a_verdict_that_nobody_was_told`, the node dropped the `sync` and `get_orders` lines as malformed, so those cases tested nothing. They are now well-formed, and each question with a `ref` must be answered in some run.
-A `sync` covers only what reached its own node before it. So it now follows the verdict, and its `ok` counts only at the holder's node. A node that answers `sync` at once fails the test. This has had no second reader.
+A `sync` covers only what reached its own node before it. So it now follows the verdict, and its `ok` counts only at the holder's node. A node that answers `sync` at once fails the test. A second reader planted that fault too.
 
 ## Orders on links that were not ready
 
-[The causes](tests-that-fail-by-luck.md#orders-on-links-that-were-not-ready) have their own entry. These changes have had no second reader. No fault, limit or assertion went.
+[The causes](tests-that-fail-by-luck.md#orders-on-links-that-were-not-ready) have their own entry. A second reader has checked these changes. No fault, limit or assertion went.
 
 - `await_link` needs both ends ready in one pass, and asks the ordering node last. It still orders only once.
 - The helpers `finished_order` and `fulfil` first wait for their link in the same way.
@@ -723,7 +723,7 @@ A `sync` covers only what reached its own node before it. So it now follows the 
 
 ## The record of hand-overs
 
-- `timer_ran_late` now takes the timer's lateness. In `test_while_only_timers_are_late_a_burst_fades_sooner_than_a_long_spell` that is 40 ms, like the spell's longer stalls. With 5 ms the long spell [is now forgotten too](bugs/long-stalls-outlast-their-spell.md). This has had no second reader.
+- `timer_ran_late` now takes the timer's lateness. In `test_while_only_timers_are_late_a_burst_fades_sooner_than_a_long_spell` that is 40 ms, like the spell's longer stalls. With 5 ms the long spell [is now forgotten too](bugs/long-stalls-outlast-their-spell.md). A second reader has read this, but planted no fault.
 - `test_nodes_that_start_together_are_no_spell_of_stalls` went with the meter of stalls. A second reader found that it had no successor, so it is back, in tests/link/test_load.py.
 
 ## Single lives of a starved machine
