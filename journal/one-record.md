@@ -81,6 +81,8 @@ The loss is nearly all in orders with deadlines of 50 ms, which are refused for 
 - **The first second of a flood.** The orders of its first 15 ms are judged before anything is late. On 32 cores that lost a third of their time, a draft had 18 to 75 failures in that second, and hardly any excess later.
 - **The record swings.** On two virtual CPUs that lose a third of their time, it put the part of stalled hand-overs at 0.33, 0.004, 0.22 and 0.006 within three seconds. A high figure refuses every order, so few hand-overs correct it, and it then fades until orders get in and fail.
   Of 32 such lives, two to four fail more orders than chance allows, where none did before, although they fail 424 against 428 stated in all. This is a regression, with an expected failure. It may also explain the goodput that busy hosts lose, so a steadier estimate is the next thing to try.
+- **The record refuses too much under mild stalls.** `quick --load 4 --scale 0.3` ran on twelve CPUs, with each process stopped for 2% of the time, in stalls of 5 ms on average. It fulfilled 76% of its orders of 25 ms, and 71% of those of 17 ms.
+  The code before fulfilled 100% and 95%, with true chances: 141 failed, against 141 stated. With no stalls both fulfilled 96% or more. These are single runs of seed 8213. This regression is probably why two full-sized runs of that seed failed their audits with `share_denied`.
 - A change of the record makes the links plan again, which may be the tenth more CPU time on busy hosts. We did not measure that.
 - The timers still drive the pace, as a flood of measured orders has no hand-overs. They also excuse slow syncs and name a refusal's cause. Each application still has its own lag.
 - The doubt about an untried flow's applications still lowers its first four chances only as far as the confidence.
