@@ -37,6 +37,7 @@ Each end of each hand-over was traced in `tidewater --load 10 --scale 0.5` on 16
 | A margin for stalls on lone pairs, which gives some of that back. The time that the tightest 1% have. | 9 ms | 13 ms or more, with 2.9 heralds |
 | The set timer. Missed orders on links whose pairs last 30 to 50 ms, in neighbouring runs. | 41 of 994 | 16 of 1,153 |
 | A first guess from two nodes' late timers. Failed and stated on 40 quiet virtual links. | 10 and 2.8 | 12 and 10.5 |
+| All of it, when light traffic jumps to a flood on two virtual CPUs. Failed and stated in 160 lives. That was a known issue, whose demand `test_a_flood_after_light_traffic_fails_few_orders` now has. | 294 and 21 | 65 and 63 |
 | An order's whole time counts as three hand-overs. `prompt`'s failed and stated, with each process stopped for a fifth of the time. | 46 and 15 | 22 and 23 |
 
 The limit that follows the misses was not measured by itself. Fixed limits of 0.7 and 1.1 ms differ by [2.4% of the goodput](writers-apart.md).

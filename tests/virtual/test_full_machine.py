@@ -199,5 +199,6 @@ def flood_after_light_traffic(life):
 
 def test_a_flood_after_light_traffic_fails_few_orders():
     orders = [order for life in range(6) for order in flood_after_light_traffic(life)]
-    failures, _ = failures_and_stated(orders)
+    failures, stated = failures_and_stated(orders)
     assert failures < 0.025 * sum(bool(order.chance) for order in orders)
+    assert failures < 2 * stated + 3
