@@ -32,6 +32,13 @@ The runs are those of `benchmarks.targets`, on virtual machines of 32 cores (AMD
 Seed 8213 ran again at fd1fe069, which has those last changes, and its audits were clean. `tidewater --load 10` on disk gave 2,569 (5) and kept 99.21%, against 2,374 (2) and 98.40% for 0.6.0.
 `quick --load 4` gave 3,341 (5) against 2,552 (13), so its ratio follows the withheld time. `quick --load 8` gave 3,652 (1).
 
+The final source (a73d7edd) then took turns with 0.6.0 on seeds 8401 to 8403, at `tidewater --load 10`. No audit found a violation.
+
+| Folders | 0.6.0, orders a second | Final | Ratio of medians | 0.6.0, % kept | Final | Final, failed/stated |
+|---|---|---|---|---|---|---|
+| On disk | 1,842 (9); 2,388 (0); 2,449 (4) | 2,302 (15); 2,651 (1); 2,917 (0) | **1.11** | 98.61; 97.83; 98.00 | **99.23; 99.11; 99.13** | 143/185; 191/234; 205/255 |
+| In memory | 2,764 (6); 2,734 (1); 2,941 (0) | 3,033 (9); 2,776 (4); 3,285 (0) | **1.10** | 99.40; 99.50; 99.30 | **99.22**; 99.50; 99.35 | 192/240; 111/214; 171/264 |
+
 ## Every other run
 
 These are single runs of fd1fe069 on seed 8317. The column for [the fixes](cost-of-the-fixes-to-0.6.0.md) is of another seed and machine, so small differences mean little.
