@@ -18,7 +18,7 @@ FAULTS_S, FAULT_GAP_S, CALM_S = 120, 2, 100
 BY_CHANCE = "2.9", "5.2", "5.5", "5.19", "11.12"
 
 pytestmark = [
-    pytest.mark.timeout(900),
+    pytest.mark.timeout(1800),
     pytest.mark.skipif(
         len(os.sched_getaffinity(0)) < FEWEST_CORES and not os.environ.get("CI"),
         reason="a run itself would fill these cores",
@@ -27,10 +27,18 @@ pytestmark = [
 
 
 def enforce(folder, timed_rules, **options):
+    """A run is repeated once if stalls of these cores leave a rule open. A broken rule is final."""
+    if unsettled_in_a_run(folder / "first", timed_rules, options):
+        unsettled = unsettled_in_a_run(folder / "second", timed_rules, options)
+        assert not unsettled, "other work or the host stalled these cores in both runs"
+
+
+def unsettled_in_a_run(folder, timed_rules, options):
     seed = int(os.environ.get("ENTLINK_LONG_RUN_SEED", "1"))
     run.whole_network(folder, seed, FAULTS_S, FAULT_GAP_S, watch_host=True, **options)
     gc.disable()  # It would take most of the time.
     print(findings := judge(files.read([folder])))
+    gc.enable()
     left_to_the_other_run = set(NEED_A_QUIET_MACHINE) - set(timed_rules)
     broken = [check for check in findings.broken if check.split()[0] not in left_to_the_other_run]
     assert not broken, f"the records are in {folder}"
@@ -38,8 +46,7 @@ def enforce(folder, timed_rules, **options):
     judged = {check.split()[0] for check in findings.passed + findings.undecided}
     assert judged >= set(timed_rules)
     by_chance = set(BY_CHANCE) & set(timed_rules)
-    if unsettled := [check for check in +findings.undecided if check.split()[0] in by_chance]:
-        pytest.skip(f"other work or the host stalled these cores, and may explain {unsettled}")
+    return [check for check in +findings.undecided if check.split()[0] in by_chance]
 
 
 def test_every_promise_holds_on_a_quiet_machine(tmp_path):

@@ -729,3 +729,8 @@ A `sync` covers only what reached its own node before it. So it now follows the 
 ## Single lives of a starved machine
 
 The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives` in which the host withholds CPU time now fails, as [the record of hand-overs swings](one-record.md#what-is-left). Its demand and seeds are unchanged, and it is a strict expected failure. A new test bounds the failures of the same eight lives together.
+
+## The long runs
+
+- The store's faults [harm one twin's file only if the other's is sound](bugs/damage-waits-for-its-check.md), which a backup shows. They had assumed so after 25 s, and still wait that long.
+- A run in which stalls leave a timed rule undecided is repeated once, and then fails. It used to be skipped.

@@ -594,6 +594,7 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 - [One application's questions kept the stores from all others](look-ups-block-the-stores.md)
 - [A database's password was written to network.json](password-shown-by-cutting-a-url.md)
 - [A recorder dropped TLS, or crashed, with an ordinary database](recorder-drops-tls-or-misreads-text.md)
+- [Damage went unnoticed until the twin was damaged too](damage-waits-for-its-check.md)
 - [A store did not notice that it had gone back](store-goes-back-unnoticed.md)
 - [A bill was empty and `complete` during `pg_restore`](bill-is-empty-during-a-restore.md)
 - [A full store called the hour of a running order `incomplete`](pruned-hour-of-a-running-order.md)

@@ -10,6 +10,7 @@ from signal import SIGCONT, SIGSTOP
 
 from tests.support.postgres import LocalPostgres
 
+from . import network
 from .faults import LOSES_DISK, Faults
 from .processes import family, send
 from .record import now
@@ -29,6 +30,7 @@ class StoreFaults(Faults):
         super().__init__(*arguments)
         self._database = database
         self._last_loss = "", 0
+        self._damaged: set[str] = set()  # those whose files have not been seen sound since
 
     def _usual_kinds(self) -> list[str]:
         return OF_RECORDERS + (OF_A_DATABASE if self._database else OF_FILES)
@@ -42,11 +44,23 @@ class StoreFaults(Faults):
     def _may_lose_disk(self, recorder: str) -> bool:
         """The promises hold if one of the twins has its file."""
         last, at = self._last_loss
-        return last == recorder or now() > at + TWIN_CATCHES_UP_S * 1e9
+        is_due = last == recorder or now() > at + TWIN_CATCHES_UP_S * 1e9
+        return is_due and self._damaged <= {recorder}
+
+    async def _notice_repairs(self) -> None:
+        """A backup reads the whole file, and tells its recorder nothing."""
+        for name in self._damaged - self._busy:
+            last_loss, folder = self._last_loss, self._layout.folder
+            words = "backup", name, str(self._scratch.with_name(f"{name}.db"))
+            backup = await asyncio.to_thread(network.command, folder, *words)
+            if not backup.returncode and last_loss == self._last_loss:
+                self._damaged.discard(name)
 
     async def _upset(self, action: str, target: str, for_s: float) -> None:
         if action in LOSES_DISK:
             self._last_loss = target, now() + round(for_s * 1e9)
+        if action == "corrupt":
+            self._damaged.add(target)
         await super()._upset(action, target, for_s)
 
     def _corrupt(self, disk: Path) -> None:
@@ -71,6 +85,8 @@ class StoreFaults(Faults):
 
     async def _inject(self, action: str, what: str, for_s: float) -> None:
         if what == "recorder":
+            if action in LOSES_DISK:
+                await self._notice_repairs()
             await super()._inject(action, what, for_s)
         elif what == "recorders" and not self._busy:
             with contextlib.ExitStack() as faults:

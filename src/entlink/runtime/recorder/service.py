@@ -44,8 +44,8 @@ REOPEN_S = 0.1, 5
 """The pause doubles within these bounds."""
 SOUND_AFTER_S = 5
 ORPHANS_EVERY_S = 5
-CHECK_S = 60, 86_400
-"""When a whole file is first read for damage, and how often."""
+CHECK_EVERY_S = 86_400
+"""A whole file is read for damage once its store has opened and works, and then so often."""
 CHECKS_SHARE = 0.005
 """A large file is read less often, so that this takes no more of the time."""
 APPLICATIONS_PATIENCE_S = 1
@@ -109,10 +109,11 @@ class Service:
         )
         self._shift = shipping, following
         self._has_tried.set()
-        tasks.create_task(self._look_for_damage())
         tasks.create_task(self._close_orphans(following))
         await wait_for(keeper.has_failed, SOUND_AFTER_S)
         keeper.recover()
+        if not keeper.failure:
+            tasks.create_task(self._look_for_damage())
         await keeper.has_failed.wait()
         raise _Interrupted
 
@@ -159,11 +160,10 @@ class Service:
 
     async def _look_for_damage(self) -> None:
         """Otherwise old pages could rot unseen, until the twin's had too."""
-        await asyncio.sleep(CHECK_S[0])
         while self.keeper.place.file:
             began_s = time.monotonic()
             await self.check_file()
-            await asyncio.sleep(max(CHECK_S[1], (time.monotonic() - began_s) / CHECKS_SHARE))
+            await asyncio.sleep(max(CHECK_EVERY_S, (time.monotonic() - began_s) / CHECKS_SHARE))
 
     def _heed(self, data: bytes) -> None:
         """An encoded answer may show damage that no write has met."""
