@@ -13,8 +13,7 @@ from concurrent.futures import BrokenExecutor
 
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.lab.virtual.search.draw import DRAWS
-from entlink.lab.virtual.search.sweep import case_of, shrink, sweep
+from entlink.lab.virtual.search.sweep import ALL_DRAWS, case_of, shrink, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.trace import Tracer
 
@@ -30,7 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--jobs", type=numbers.count, default=cores, help="processes (default: one a core)")
     add(
         "--draw",
-        choices=DRAWS,
+        choices=ALL_DRAWS,
         default="mixed",
         help="the subject at which the seeds aim; see docs/testing.md (default: any faults)",
     )

@@ -27,7 +27,7 @@ from entlink.lab.virtual.processor import ProcessorProcess
 from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.station import StationProcess
 from entlink.lab.virtual.timing import Timing
-from entlink.model.config import LinkEnd
+from entlink.model.config import DEFAULT_RESERVE, LinkEnd
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import link_name
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
@@ -73,6 +73,7 @@ class Cluster:
         wall_skew_ns: int = 0,
         processor: ProcessorSettings = DEFAULT_PROCESSOR,
         stores: int = 0,
+        reserve: float = DEFAULT_RESERVE,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
         self.links = {link.name: link for link in links}
@@ -81,7 +82,7 @@ class Cluster:
         self.loop = loop = VirtualLoop()
         if trace:
             loop.trace = lambda who, what: trace(loop.now, who, what)
-        self._seed, self.timing = seed, timing
+        self._seed, self.timing, self._reserve = seed, timing, reserve
         km = {link.name: link.km for link in links}
         self.network = VirtualNetwork(loop, timing, self._rng("network"), km)
         self.nodes: dict[str, NodeProcess] = {}
@@ -289,7 +290,7 @@ class Cluster:
             own = node_config(plan, name, vault.keyrings[name])
             recorders = {each.name: each.config for each in self.recorders}
             own = replace(own, clock=self.timing.shared_clock, recorders=recorders)
-            is_local = self.timing.local_devices
+            own, is_local = replace(own, reserve=self._reserve), self.timing.local_devices
             own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
             kind = HubProcess if self.timing.workers > 1 else NodeProcess
             node = kind(own, network, checkpoint_bytes, *common, self._rng(name))

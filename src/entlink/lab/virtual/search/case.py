@@ -8,6 +8,7 @@ from msgspec import Struct
 from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import Moment
 from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.plots.steps import Step
 from entlink.lab.virtual.timing import Timing
 from entlink.link.history.deferral import CopyBounds
 from entlink.model.orders import Terms
@@ -102,6 +103,8 @@ class Case(Struct, frozen=True):
     short_orders: tuple[CaseOrder, ...] = ()
     """The library makes up their IDs."""
     waits: tuple[CaseWait, ...] = ()
+    plot: tuple[Step, ...] = ()
+    """A case that has one has no other orders or faults."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -118,7 +121,7 @@ class Case(Struct, frozen=True):
         for r in (*self.requests, *self.short_orders):
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
-        yield from map(repr, (*self.groups, *self.waits, *self.windows))
+        yield from map(repr, (*self.groups, *self.waits, *self.windows, *self.plot))
         for strike in self.strikes:
             cue, step = strike.moment.cue, strike.moment.step
             after = f", after a record of {cue.__name__}" if cue else ""

@@ -9,16 +9,18 @@ from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.hubs import with_workers
+from entlink.lab.virtual.search.plots.draw import draw_limits_case
 from entlink.lab.virtual.search.trial import TrialResult, run_case
 from entlink.lab.virtual.timing import Timing
 from entlink.lab.virtual.workers import worker_pool
 
 SEEDS_PER_TASK = 5
+ALL_DRAWS = DRAWS | {"limits": draw_limits_case}
 
 
 def case_of(seed: int, draw: str, split: bool) -> Case:
     """With `split`, every node has several workers."""
-    case = DRAWS[draw](seed)
+    case = ALL_DRAWS[draw](seed)
     return with_workers(case) if split else case
 
 
@@ -74,6 +76,9 @@ def _simplifications(case: Case) -> Iterator[Case]:
     for size in (size for size in (16, 4, 1) if size <= len(case.waits)):
         for i in range(0, len(case.waits), size):
             yield replace(case, waits=case.waits[:i] + case.waits[i + size :])
+    for size in (size for size in (8, 2, 1) if size < len(case.plot)):
+        for i in range(0, len(case.plot), size):
+            yield replace(case, plot=case.plot[:i] + case.plot[i + size :])
     for i in range(len(case.groups)):
         yield replace(case, groups=case.groups[:i] + case.groups[i + 1 :])
     for i in range(len(case.windows)):

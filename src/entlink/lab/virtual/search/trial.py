@@ -23,6 +23,7 @@ from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, CaseWait, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.group_checks import groups_are_true
+from entlink.lab.virtual.search.plots.play import Play
 from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
 from entlink.lab.virtual.search.repeats import SecondClients
 from entlink.lab.virtual.search.tickets import TicketChecks
@@ -56,6 +57,8 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
         try:
             cluster = _build(case, trace)
             watchdog.loop = cluster.loop
+            if case.plot:
+                return _run_plot(cluster, case, failures)
             repeats, stores = SecondClients(cluster), RecordChecks(case, cluster)
             stores.strike()
             tickets, windows = TicketChecks(case, cluster), WindowChecks(case, cluster)
@@ -87,6 +90,14 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
         except Exception as error:  # whatever the product raises is a finding
             failures.append(_crash(error))
     return TrialResult(case.seed, failures, dict(tally))
+
+
+def _run_plot(cluster: Cluster, case: Case, failures: list[Failure]) -> TrialResult:
+    play = Play(cluster)
+    failures += play.failures(case.plot)
+    cluster.finish(checks.SETTLE_S)
+    failures += (Failure(v.kind.value, str(v)) for v in cluster.audit().violations)
+    return TrialResult(case.seed, failures, dict(play.tally))
 
 
 def _build(case: Case, trace: Trace | None) -> Cluster:

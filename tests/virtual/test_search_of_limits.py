@@ -1,0 +1,25 @@
+"""Plots of orders, windows, limits and restarts keep the guarantees."""
+
+import pytest
+
+from entlink.lab.virtual.search.sweep import sweep
+
+
+def known(promise, *seeds):
+    mark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+    return pytest.param(promise, seeds, marks=mark, id=promise)
+
+
+@pytest.mark.parametrize(
+    ("promise", "seeds"),
+    [
+        known("window_refuses", 14, 48, 113, 178),
+        known("newcomer_refused", 46, 49, 125, 140),
+        known("limit_passed", 20, 35, 122, 143),
+        known("locked_out", 443, 694, 1060),
+        known("false", 4, 17, 18, 163),
+    ],
+)
+def test_no_plot_breaks(promise, seeds):
+    failures = [each for result in sweep(seeds, 1, "limits") for each in result.failures]
+    assert [each for each in failures if each.kind.startswith(promise)] == []
