@@ -3,13 +3,15 @@
 import asyncio
 import socket
 
+import pytest
+
 from entlink import Credential
 from entlink.client.errors import NodeUnreachable
 from entlink.monitor import probe
+from entlink.monitor.patience import attentively
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.setup import create_network
 from tests.support.cluster import FAST
-from tests.support.open_bugs import fails_if
 
 
 def test_questions_that_wait_behind_a_silence_do_not_wait_for_it_again(monkeypatch, tmp_path):
@@ -32,7 +34,7 @@ def test_questions_that_wait_behind_a_silence_do_not_wait_for_it_again(monkeypat
     assert len(dials) == 2
 
 
-@fails_if("is_starved", "`status` short of CPU: its own wait counts against the node's time")
+@pytest.mark.parametrize("is_starved", [False, True])
 def test_a_node_that_listens_is_found_however_long_the_asker_waits_for_a_cpu(
     monkeypatch, tmp_path, is_starved
 ):
@@ -48,3 +50,24 @@ def test_a_node_that_listens_is_found_however_long_the_asker_waits_for_a_cpu(
     monkeypatch.setattr(probe.dialling, "connect", lose_the_cpu_and_connect)
     with socket.create_server((who.host, who.port)):
         assert asyncio.run(probe.NodeProbe(layout, "a", timeout_s).locate()) is None
+
+
+@pytest.mark.parametrize(("is_starved", "tries"), [(False, [8]), (True, [8, 16])])
+def test_a_silent_node_is_asked_again_only_after_the_asker_was_held_up(is_starved, tries):
+    given, clock = [], [0.0]
+
+    async def silent(timeout_s):
+        steps = 1 if is_starved and not given else 100
+        given.append(timeout_s)
+        for _ in range(steps):
+            clock[0] += 1.01 * timeout_s / steps
+            await asyncio.sleep(0)
+        raise NodeUnreachable("no answer")
+
+    async def ask():
+        asyncio.get_running_loop().time = lambda: clock[0]
+        await attentively(silent, 8)
+
+    with pytest.raises(NodeUnreachable):
+        asyncio.run(ask())
+    assert given == tries

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import aclosing, suppress
+from functools import partial
 from itertools import starmap
 from pathlib import Path
 from typing import TypeVar
@@ -17,6 +18,7 @@ from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError, EntlinkError, NodeUnreachable, ProtocolError
 from entlink.client.following import REACH_WITHIN_S
 from entlink.model.config import is_drained
+from entlink.monitor.patience import attentively
 from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
@@ -71,11 +73,8 @@ class NodeProbe:
         """A node that has let the probe in is not silent while it waits for a store."""
 
         async def patiently(client: AsyncClient) -> Status:
-            client.timeout_s = self._timeout_s + STORE_ARRIVAL_S
-            try:
-                return await client.look_up(order)
-            finally:
-                client.timeout_s = self._timeout_s
+            client.timeout_s += STORE_ARRIVAL_S
+            return await client.look_up(order)
 
         return await self.ask(patiently)
 
@@ -111,18 +110,25 @@ class NodeProbe:
             if silence := await self.locate():
                 return silence
             try:
-                if self._client is None:
-                    source: Credential | Path = self._credential
-                    if self._known and self._known.standby and len(self._listeners) == 1:
-                        source = replace(self._known, host=self._listeners[0], standby=None)
-                    self._client = await AsyncClient(source, timeout_s=self._timeout_s).connect()
-                answer = await question(self._client)
-                self.incarnation = self._client._connection.session.incarnation
-                return answer
+                return await attentively(partial(self._put, question), self._timeout_s)
             except EntlinkError as error:
-                await self._hang_up()  # or the client would go on redialling a dead node
                 self._silence = self._no_answer(error)
                 return self._silence
+
+    async def _put(self, question: Callable[[AsyncClient], Awaitable[T]], timeout_s: float) -> T:
+        try:
+            if self._client is None:
+                source: Credential | Path = self._credential
+                if self._known and self._known.standby and len(self._listeners) == 1:
+                    source = replace(self._known, host=self._listeners[0], standby=None)
+                self._client = await AsyncClient(source, timeout_s=timeout_s).connect()
+            self._client.timeout_s = timeout_s
+            answer = await question(self._client)
+        except EntlinkError:
+            await self._hang_up()  # or the client would go on redialling a dead node
+            raise
+        self.incarnation = self._client._connection.session.incarnation
+        return answer
 
     async def locate(self) -> NoAnswer | None:
         """Find the host on which the node listens, if the probe is not connected.
@@ -135,7 +141,8 @@ class NodeProbe:
                 await self._hang_up()
             self._known = who
             try:
-                self._listeners = self._listeners or await listeners(who, self._timeout_s)
+                if not self._listeners:
+                    self._listeners = await attentively(partial(listeners, who), self._timeout_s)
             except NodeUnreachable as error:
                 self._silence = self._no_answer(error)
                 return self._silence
