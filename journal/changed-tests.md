@@ -734,3 +734,7 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 
 - The store's faults [harm one twin's file only if the other's is sound](bugs/damage-waits-for-its-check.md), which a backup shows. They had assumed so after 25 s, and still wait that long.
 - A run in which stalls leave a timed rule undecided is repeated once, and then fails. It used to be skipped.
+
+## A report's size
+
+`test_a_nodes_report_does_not_grow_with_past_refusals` was an expected failure that asked for old kinds of refusal to be dropped. [The fix](bugs/refusals-fill-memory-and-reports.md) bounds the kinds instead, which also holds just after an overload. Its successor checks that bound, and that no refusal goes uncounted.

@@ -647,6 +647,7 @@ A node is short of CPU, or one client costs it too much.
 - [Requests that waited for one link stalled the node](waiting-requests-stall.md)
 - [A hub whose host withholds CPU time refuses orders that it could serve (open)](withheld-time-gets-a-hubs-orders-refused.md)
 - [Steps of planning multiplied windows by orders](windows-times-orders.md)
+- [Refusals filled a node's memory, and its reports](refusals-fill-memory-and-reports.md)
 
 ## Networks, secrets and moves
 

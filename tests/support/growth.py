@@ -18,7 +18,7 @@ from entlink.model.recent import Recent
 from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
-from entlink.node.service import tally
+from entlink.node.service import setbacks
 from entlink.policy import shapes
 from entlink.runtime.parts import heap
 from entlink.simulator import device, sampling
@@ -44,7 +44,7 @@ LOWERED_LIMITS = {
     "entlink.link.lead.track_record._REMEMBERED": 4,
     "entlink.link.usage.counting.MAX_ENTRIES": 4,
     "entlink.link.usage.totals.MAX_TOTALS": 8,
-    "entlink.node.service.tally._MAX_KINDS": 8,
+    "entlink.node.service.setbacks.MAX_KINDS": 8,
     "entlink.policy.shapes._REMEMBERED": 4,
     "entlink.simulator.device.MAX_OPERATIONS": 16,
 }
@@ -76,7 +76,8 @@ def caps():
         "RunningTotals._refusals": totals.MAX_TOTALS,
         "Sampling._pairs": 2 * sampling.MAX_TEST_PAIRS,
         "Shapes._known": shapes._REMEMBERED,
-        "Tally.setbacks": tally._MAX_KINDS + len(Reason),  # the rest count as any application's
+        "SetbackRoom._kinds": setbacks.MAX_KINDS,
+        "Tally.setbacks": setbacks.MAX_KINDS + len(Reason),  # the rest count as any application's
         "TrackRecord._counted": track_record._REMEMBERED,
         "UntoldOrders._away": owed,
         "UntoldOrders.by_client": 2 * owed,

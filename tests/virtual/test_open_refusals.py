@@ -1,5 +1,7 @@
 """Modest orders that other clients still get refused, or make fail. Each is a known issue."""
 
+import pytest
+
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
@@ -106,7 +108,7 @@ def test_a_refusal_for_passing_delays_has_a_time_to_retry(reads_late):
         assert refusals and all(each.retry_after_ms for each in refusals)
 
 
-@fails_if("was_admitted", "the node adds them only to a refusal of its own")
+@pytest.mark.parametrize("was_admitted", [False, True])
 def test_the_librarys_refusals_for_cpu_are_counted(monkeypatch, was_admitted):
     """The answer to the first order names a turn, as that of a full node does."""
     cluster = Cluster([link()], stores=1)

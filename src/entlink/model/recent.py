@@ -23,6 +23,10 @@ class Recent(Generic[K, V]):
     def is_empty(self) -> bool:
         return not self._entries
 
+    @property
+    def size(self) -> int:
+        return len(self._entries)
+
     def get(self, key: K) -> V | None:
         entry = self._entries.get(key)
         return entry[1] if entry else None
@@ -43,6 +47,9 @@ class Recent(Generic[K, V]):
             del entries[oldest := next(iter(entries))]
             return oldest
         return None
+
+    def forget_oldest(self) -> None:
+        del self._entries[next(iter(self._entries))]
 
     def forget_before(self, at: int) -> None:
         entries = self._entries

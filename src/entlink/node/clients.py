@@ -18,6 +18,7 @@ from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
+from entlink.node.service.setbacks import SetbackRoom
 from entlink.wire.client_messages import (
     VERSION,
     Accept,
@@ -88,7 +89,7 @@ class Clients(metaclass=Slotted):
         self._wildcards: Counter[str] = Counter()  # by application
         self._load, self._most = load, 0
         self.lags = Lags(self._by_app, load)
-        self.waits = WaitHistogram()
+        self.waits, self.setback_room = WaitHistogram(), SetbackRoom()
         """How long fulfilled stored orders took on all links, including removed ones."""
         self.save_revocation: Callable[[frozenset[bytes]], str | None] = lambda _: None
         """It returns why it could not."""

@@ -4,7 +4,7 @@ A hold can outlast its order's record, and only one end sees it end. A hold that
 is never guessed, so its qubits stay counted as untimed.
 """
 
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -29,6 +29,7 @@ _RefusalKey = tuple[str, int, str, int, Reason, Cause | None]
 class Refusals:
     """Those of one kind in the last few seconds."""
 
+    first_at: int
     latest: deque[tuple[Ticket, Quote, int]] = field(default_factory=partial(deque, (), _EXAMPLES))
     count: int = 0
 
@@ -40,7 +41,7 @@ class RunningTotals:
         self._holds: dict[_HoldKey, tuple[int, int]] = {}  # qubits and nanoseconds
         self._refusals: dict[_RefusalKey, int] = {}
         self._new_holds: dict[_HoldKey, None] = {}
-        self._new_refusals: dict[_Kind, Refusals] = defaultdict(Refusals)
+        self._new_refusals: dict[_Kind, Refusals] = {}
 
     def freed(self, link: str, hold: Hold, now: int) -> None:
         """Some of the hold's qubits are free. None counts for longer than its order's hold."""
@@ -60,10 +61,14 @@ class RunningTotals:
         qubits, total_ns = self._holds.get(key, (0, 0))
         self._holds[key], self._new_holds[key] = (qubits + count, total_ns + held_ns), None
 
-    def refused(self, link: str, flow: str, ticket: Ticket, quote: Quote, now: int) -> Refusals:
-        refusals = self._new_refusals[link, flow, ticket.app_id, quote.reason, quote.cause]
-        refusals.count += 1
-        refusals.latest.append((ticket, quote, now))
+    def refused(self, link: str, flow: str, ticket: Ticket, quote: Quote, now: int) -> None:
+        kind = link, flow, ticket.app_id, quote.reason, quote.cause
+        self.count_refusals(kind, 1, now).latest.append((ticket, quote, now))
+
+    def count_refusals(self, kind: _Kind, count: int, now: int) -> Refusals:
+        if not (refusals := self._new_refusals.get(kind)):
+            refusals = self._new_refusals[kind] = Refusals(now)
+        refusals.count += count
         return refusals
 
     def take_news(
@@ -89,16 +94,16 @@ class RunningTotals:
                 RefusedOrder(t.name, t.receiver, t.terms, quote, (at + offset_ns) // MS)
                 for t, quote, at in new.latest
             ]
-            key = link, latest[0].at_ms // HOUR_MS, flow, app_id, reason, cause
+            key = link, (new.first_at + offset_ns) // MS // HOUR_MS, flow, app_id, reason, cause
             count = self._refusals[key] = self._refusals.get(key, 0) + new.count
             news.refusals.append(RefusalTotal(*key, count, latest))
             if count_refusals:
                 count_refusals(*key[:2], self._run, new.count)
-        self._new_holds, self._new_refusals = {}, defaultdict(Refusals)
+        self._new_holds, self._new_refusals = {}, {}
         if len(self._holds) + len(self._refusals) > MAX_TOTALS:
             self.clear()
         return news
 
     def clear(self) -> None:
         self._run, self._holds, self._refusals = 0, {}, {}
-        self._new_holds, self._new_refusals = {}, defaultdict(Refusals)
+        self._new_holds, self._new_refusals = {}, {}

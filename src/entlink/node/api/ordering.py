@@ -54,7 +54,7 @@ class Ordering:
         if may_be_lost and end.third_copy.may_repeat_unseen(now):
             unchecked = tuple(sorted({*unchecked, request.peer}))
         if withheld := request.withheld or 0:
-            link.tally.count_withheld(connection.app, withheld)
+            link.tally.count_withheld(connection, ticket, withheld, now)
         if used_on and end.replica.caught_up and (order := end.book.find(name)):
             link.placing.note_unchecked(order, unchecked)
             _place_again(link, order, connection, ticket, submitted, deadline, now)

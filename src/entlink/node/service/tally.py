@@ -1,25 +1,32 @@
 """One link's counters, and its memory of recent refusals and failures."""
 
-from collections import Counter, deque
+from collections import Counter
+from functools import partial
 from itertools import islice
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from entlink.link.end import End
 from entlink.model.names import MADE_UP, app_of, flow_of
-from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 from entlink.node.histogram import WaitHistogram
+from entlink.node.service.setbacks import (
+    Kind,
+    NotedSetback,
+    Refusal,
+    RefusalTable,
+    SetbackRoom,
+    SetbackSeries,
+)
 from entlink.wire.client_messages import Refused
 from entlink.wire.records import Record, RecordedVerdict, Ticket
 
 _REMEMBERED_REFUSALS = 256
-"""This many refusals are remembered for each application."""
+"""This many refusals are remembered for each application, if the node has room."""
 _REMEMBERED_AS_LISTED = 256
 """So many refusals that reports have shown are kept too, as an operator may ask much later."""
-_MAX_KINDS = 256
-_RECENT_OF_A_KIND = 16
 _LATE_IN_A_ROW = 3
 _FAULTS = Cause.DISK, Cause.DIM, Cause.DELAY
 """Behind a refusal, these show that a sound link would have admitted the order."""
@@ -28,37 +35,6 @@ _FAULT_SHOWS_NS = 10 * SECOND
 _FAULT_LASTS_NS = 30 * SECOND
 
 _BAD_LUCK = Reason.DEADLINE, Reason.HOPELESS, Reason.UNMATCHED
-
-Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None]
-"""An application, an outcome, its reason, and the cause behind that."""
-
-
-class Refusal(NamedTuple):
-    terms: Terms
-    answer: Refused
-    client: str
-    at: int
-    """A time on the client's clock, after it sent the order and before it could hear back."""
-    submitted: int | None
-    """The refused request's `submitted`, or None if the request may have been admitted."""
-    app_id: int
-
-
-class NotedSetback(NamedTuple):
-    ticket: Ticket
-    chance: float
-    at: int
-    refusal: Refusal | None
-    """The refusal is None if the order was admitted."""
-
-
-class SetbackSeries:
-    """The setbacks of one kind. Each kind has its own, so a flood hides nobody else's."""
-
-    def __init__(self) -> None:
-        self.count = 0
-        self.recent: deque[NotedSetback] = deque(maxlen=_RECENT_OF_A_KIND)
-        """The oldest comes first."""
 
 
 class _Spell(NamedTuple):
@@ -72,14 +48,15 @@ class _Spell(NamedTuple):
 
 
 class Tally:
-    def __init__(self, end: End, node_waits: WaitHistogram) -> None:
+    def __init__(self, end: End, node_waits: WaitHistogram, room: SetbackRoom) -> None:
         self._link, self._totals, self._ration = end.link, end.host.totals, end.ration
         self._peer = end.config.peer
         self._held_back: dict[ClientConnection, int] = {}  # until when
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, SetbackSeries] = {}
-        self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
-        self._listed: Recent[str, Refusal] = Recent(_REMEMBERED_AS_LISTED)
+        self._refusals: dict[str, RefusalTable] = {}  # by flow
+        self._listed: RefusalTable = Recent(_REMEMBERED_AS_LISTED)
+        self._room = room
         self.waits, self._node_waits = WaitHistogram(), node_waits
         self._oldest_at = NEVER  # Nothing that it remembers is older.
         self._overloaded_at = -NEVER
@@ -164,7 +141,7 @@ class Tally:
         refusal = Refusal(
             ticket.terms, answer, connection.client, refused_at, submitted, ticket.app_id
         )
-        self._refusals[flow].put(ticket.name, refusal, now)
+        self._room.put(self._refusals[flow], ticket.name, refusal, now)
         self._oldest_at = min(self._oldest_at, now)
         if not is_counted:
             self._totals.refused(self._link, flow, ticket, quote, now)
@@ -178,13 +155,13 @@ class Tally:
         may_be_lost = third_copy.has_lost_orders and third_copy.may_be_in_use(name, now)
         return (is_cut_off or book.has_gaps or may_be_lost) and not book.has(name)
 
-    def count_withheld(self, app: str, orders: int) -> None:
-        """The application's client has repeated a refusal for `cpu` to so many orders."""
-        if series := self.setbacks.get((app, "refused", Reason.OVERLOADED, Cause.CPU)):
-            series.count += orders
-            if series.recent and (last := series.recent[-1]).refusal:
-                again = flow_of(last.ticket.name), last.ticket, last.refusal.answer.quote, last.at
-                self._totals.refused(self._link, *again).count += orders - 1
+    def count_withheld(
+        self, connection: ClientConnection, ticket: Ticket, orders: int, now: int
+    ) -> None:
+        """Before this one, the client has itself refused so many orders for `cpu`."""
+        why = Reason.OVERLOADED, Cause.CPU
+        self._series((connection.app, "refused", *why), now).count += orders
+        self._totals.count_refusals((self._link, connection.flow, ticket.app_id, *why), orders, now)
 
     def refusal_of(self, name: str) -> Refusal | None:
         refusals = self._refusals.get(name.rpartition("/")[0])
@@ -194,7 +171,7 @@ class Tally:
         """The setbacks for a report, newest first. A flood must not make them unexplainable."""
         listed = list(islice(reversed(series.recent), None if each else 1))
         if listed and (refusal := listed[0].refusal):
-            self._listed.put(listed[0].ticket.name, refusal, now)
+            self._room.put(self._listed, listed[0].ticket.name, refusal, now)
         return listed
 
     def refusal_to_explain(self, name: str) -> Refusal | None:
@@ -239,10 +216,10 @@ class Tally:
         if at <= self._oldest_at:
             return
         for flow, refusals in list(self._refusals.items()):
-            refusals.forget_before(at)
+            self._room.forget_before(refusals, at)
             if refusals.is_empty:
                 del self._refusals[flow]
-        self._listed.forget_before(at)
+        self._room.forget_before(self._listed, at)
         for series in self.setbacks.values():
             while series.recent and series.recent[0].at < at:
                 series.recent.popleft()
@@ -250,9 +227,17 @@ class Tally:
             self._oldest_at = NEVER if self._listed.is_empty else at
 
     def _note(self, kind: Kind, noted: NotedSetback) -> None:
-        series = self.setbacks.get(kind)
-        if series is None:
-            kind = kind if len(self.setbacks) < _MAX_KINDS else ("*", *kind[1:])
-            series = self.setbacks.setdefault(kind, SetbackSeries())
+        series = self.setbacks.get(kind) or self._series(kind, noted.at)
         series.count += 1
         series.recent.append(noted)
+
+    def _series(self, kind: Kind, now: int) -> SetbackSeries:
+        if series := self.setbacks.get(kind):
+            return series
+        if series := self._room.new_series(partial(self._retire, kind), now):
+            return self.setbacks.setdefault(kind, series)
+        return self.setbacks.setdefault(("*", *kind[1:]), SetbackSeries())
+
+    def _retire(self, kind: Kind) -> None:
+        """Only the link's own counter keeps its count."""
+        self.counters[f"{kind[1]}:{kind[2]}"] += self.setbacks.pop(kind).count
