@@ -5,7 +5,6 @@ import csv
 import json
 import pickle
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 
@@ -197,10 +196,17 @@ def test_two_arrays_of_the_example_take_their_readings_in_turn(cluster):
 
 
 def test_a_window_of_a_link_that_left_with_both_its_nodes_is_listed_as_ended():
-    now_ms = time.time_ns() // 1_000_000
-    live, over = (model.Window("a/x/w", 1, 0, 0, now_ms + ms, removals=1) for ms in (10**6, -1))
-    assert _after_removals(live, 2).ended == "no_such_link"
-    assert (_after_removals(live, 1), _after_removals(over, 2)) == (live, over)
+    live, over = (model.Window("a/x/w", 1, 0, 0, ms, removals=1) for ms in (6000, 4000))
+    assert _after_removals(live, 2, 5).ended == "no_such_link"
+    assert (_after_removals(live, 1, 5), _after_removals(over, 2, 5)) == (live, over)
+
+
+def test_a_list_of_windows_says_if_it_may_be_short(cluster, run):
+    eventually(lambda: run("windows") == (0, "No window matches.\n"))
+    for node in "ab":
+        cluster.supervisor.kill(node)
+    status, said = run("windows", "--link", "a:b", "--timeout", PATIENCE_S)
+    assert status == 1 and "may lack windows of a:b" in said
 
 
 @pytest.mark.parametrize("starts_now", [False, True])

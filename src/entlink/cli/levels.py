@@ -9,13 +9,19 @@ Exit status: 0; 1 if the store may lack some of the orders or refusals; 2 if no 
 """
 
 import argparse
-import sys
 from typing import get_args
 
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.cli.selecting import add_filters, add_forms, doubts_about, doubts_before, selection_of
+from entlink.cli.selecting import (
+    add_filters,
+    add_forms,
+    doubts_about,
+    doubts_before,
+    selection_of,
+    told,
+)
 from entlink.monitor import levels
 from entlink.monitor.overview import VERSION
 from entlink.monitor.records import narrowed, pages, store_of
@@ -48,6 +54,4 @@ def run(args: argparse.Namespace) -> int:
     else:
         whole = {"version": VERSION, "per": args.per, "complete": not doubts, "levels": found}
         print(as_json(whole) if args.json else levels.table(found), flush=True)
-    for doubt in doubts:
-        print(doubt, file=sys.stderr)
-    return int(bool(doubts))
+    return told(doubts)

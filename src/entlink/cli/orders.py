@@ -26,6 +26,7 @@ from entlink.cli.selecting import (
     doubts_about,
     doubts_before,
     selection_of,
+    told,
 )
 from entlink.monitor import order_forms
 from entlink.monitor.records import narrowed, pages, store_of
@@ -79,13 +80,7 @@ def _list(args: argparse.Namespace, of: Selection) -> int:
         if (has_more := next(rows, None) is not None) and is_table:
             print("More orders match. Add --limit N, --csv or --json.", file=sys.stderr)
         doubts += _pruning(store.ask(queries.GetState(), queries.StoreState), of, has_more=has_more)
-    return _told(doubts)
-
-
-def _told(doubts: list[str]) -> int:
-    for doubt in doubts:
-        print(doubt, file=sys.stderr)
-    return int(bool(doubts))
+    return told(doubts)
 
 
 def _pruning(state: queries.StoreState, of: Selection, *, has_more: bool) -> list[str]:
@@ -110,7 +105,7 @@ def _feed(args: argparse.Namespace, of: Selection) -> int:
                     writer.write(page.rows[-1:], page.feed)
                     question.after = page.feed
                     if not (page.next or args.follow):
-                        return _told(doubts_about(of, layout, store))
+                        return told(doubts_about(of, layout, store))
                     time.sleep(0 if page.next else _POLL_S)
         except NoStore as error:
             if not args.follow:

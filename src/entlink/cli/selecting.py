@@ -2,6 +2,7 @@
 
 import argparse
 import re
+import sys
 from contextlib import suppress
 from datetime import UTC
 
@@ -123,6 +124,13 @@ def doubts_before(hour: int, of: Selection) -> list[str]:
     if hour <= of.since:
         return []
     return [f"The store may have only the usage of orders from before {moment(hour * HOUR_S)}."]
+
+
+def told(doubts: list[str]) -> int:
+    """Returns the exit status."""
+    for doubt in doubts:
+        print(doubt, file=sys.stderr)
+    return int(bool(doubts))
 
 
 def _hour(text: str) -> int:
