@@ -5,8 +5,7 @@ from random import Random
 import pytest
 
 from entlink.model.orders import Cause, Terms
-from entlink.policy.calendar import peak, steps
-from entlink.policy.timeline import Claim, Timeline
+from entlink.policy.timeline import Claim, Timeline, stretches
 from tests.policy.test_admission import LASTING, NOW, job, policy_for
 
 
@@ -25,9 +24,9 @@ def test_the_steps_add_up_the_claims_of_each_moment(seed):
         return tuple(sum(each.amount for each in open if each.flow == flow) for flow in "ab")
 
     moments = [at(time) for time in range(span.starts, span.ends)]
-    found = [(own, others) for length, own, others in steps(claims, span) for _ in range(length)]
+    found = [each[2:] for each in stretches(claims, span) for _ in range(each.starts, each.ends)]
     assert found == moments
-    assert sum(peak(claims, span)) == max(map(sum, moments))
+    assert sum(Timeline().peak(claims, span)) == max(map(sum, moments))
 
 
 def loop(part):
@@ -56,14 +55,32 @@ def test_a_standing_order_that_is_too_large_to_last_is_told_so_and_may_be_brief(
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_timeline_finds_the_peak_that_a_walk_does(seed):
-    rng, claims = Random(seed), []
-    for _ in range(rng.choice([1, 30, 600])):
-        starts = rng.randrange(5000)
-        claims.append(Claim("a", rng.randrange(9), starts + rng.randint(1, 300), starts))
-    timeline = Timeline(claims)
-    for _ in range(50):
+def test_a_timeline_finds_what_a_walk_does(seed):
+    rng, timeline = Random(seed), Timeline()
+
+    def claims(count):
+        starts = [rng.randrange(5000) for _ in range(count)]
+        return [
+            Claim(rng.choice("ab"), rng.randrange(9), n + rng.randint(1, 300), n) for n in starts
+        ]
+
+    windows, gone, orders = claims(rng.choice([0, 1, 30, 600])), claims(20), claims(5)
+    for claim, sign in [(c, 1) for c in gone + windows] + [(c, -1) for c in gone]:
+        timeline.add(claim._replace(starts=claim.starts - 7, ends=claim.ends - 7), sign)
+    timeline.lag_ns = 7
+    for _ in range(20):
         since, until = sorted(rng.sample(range(-10, 5500), 2))
-        level, at = timeline.highest(since, until)
-        assert level == timeline.at(at) == peak(claims, Claim("a", 0, until, since))[0]
-        assert since <= at < until
+        span, limits = Claim(rng.choice("abc"), 0, until, since), rng.sample(range(99), 2)
+        walk = list(stretches(windows + orders, span))
+        assert sum(timeline.peak(orders, span)) == max(each.own + each.others for each in walk)
+        assert timeline.own_peak(orders, span) == max(each.own for each in walk)
+        over = [each for each in walk if each.own > limits[0] or sum(each[2:]) > limits[1]]
+        assert list(timeline.beyond(orders, span, *limits)) == over
+        assert merged(timeline.full(orders, span, *limits, 40), 40) == merged(over, 40)
+
+
+def merged(times, apart):
+    runs = []
+    for starts, ends, *_ in times:
+        runs.append((runs.pop()[0] if runs and starts - runs[-1][1] < apart else starts, ends))
+    return runs

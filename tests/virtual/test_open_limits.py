@@ -50,19 +50,6 @@ def test_a_limits_debt_outlives_a_restart(restarts):
     assert getattr(refusal(cluster, key(400, 4500)), "limit", None) == "max_share"
 
 
-@fails_if("restarts", "a restored order is tried against its window with all of its periods")
-def test_a_window_still_counts_its_standing_order_after_a_restart(restarts):
-    cluster = started()
-    limit(cluster, "a", max_share=0.35)
-    assert Desk(cluster).reserve(pairs_per_s=69.9, qubits=7, until_s=61).windows
-    assert refusal(cluster, Terms.standing(8, 0.8, 200, 280), window="w") is None
-    cluster.run(6)
-    if restarts:
-        cluster.inject("kill", "b", for_s=0.1)
-    cluster.run(3)
-    assert refusal(cluster, Terms.standing(8, 0.8, 200, 100), window="w")
-
-
 @fails_if("had_another", "any limit charges the meter, and only a limit on the share drains it")
 def test_a_new_limit_charges_nothing_for_earlier_use(had_another):
     cluster = started()
@@ -99,10 +86,3 @@ def test_an_order_that_catches_up_books_no_more_than_its_limit(restarts):
     cluster.inject(*(("kill", "b") if restarts else ("dark", "a:b")), for_s=60)
     cluster.run(63)
     assert refusal(cluster, key(1600, 20_000), "key") is None
-
-
-@fails_if("is_near", "a long order may book only 56% of the time until its deadline")
-def test_a_slow_idle_link_admits_one_pair(is_near):
-    cluster = started(lasting(2e-7, qubits=1, fidelity=0.7))  # One pair takes 50 s.
-    terms = Terms("keep", 1, 0.6, 75_000 if is_near else 400_000, confidence=0.2)
-    assert refusal(cluster, terms) is None

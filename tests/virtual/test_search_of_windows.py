@@ -49,7 +49,7 @@ def kinds(cluster):
 
 def test_the_audit_finds_a_window_that_others_orders_ignore(monkeypatch):
     monkeypatch.setattr(Calendar, "spared", lambda *_: 0.0)
-    monkeypatch.setattr(Calendar, "fits", lambda *_: False)
+    monkeypatch.setattr(Calendar, "fit", lambda *_: None)
     cluster = beside_a_week_of_keys()
     play(cluster, "reckless sets", 25, apart_s=0.2)
     assert Kind.WINDOW_DENIED in kinds(cluster)

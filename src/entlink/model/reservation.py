@@ -50,6 +50,8 @@ class Reservation(Struct, frozen=True, array_like=True):
     place: Place = Place.HELD
     part: float | None = None
     """The part of the link's time that a long measured order has booked, if that is known."""
+    is_in_window: bool = False
+    """Whether it was admitted into the window that it names."""
 
     @property
     def delays(self) -> Delays:

@@ -31,6 +31,8 @@ class Window(Struct, frozen=True, omit_defaults=True):
     """How often the link had been removed when the window was reserved."""
     granted_ms: int = 0
     """It has none of the time before, which a window that seemed to be over had."""
+    reserve_percent: int = 0
+    """How much of the link it left to newcomers when it was reserved."""
 
     @property
     def holds_from_ms(self) -> int:

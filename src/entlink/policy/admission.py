@@ -21,7 +21,7 @@ from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
 from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
-from entlink.policy.holding import costs_of_holds, takes_the_reserve
+from entlink.policy.holding import costs_of_holds, has_qubits, takes_the_reserve
 from entlink.policy.job import Job
 from entlink.policy.lobby import Wait, last_chance
 from entlink.policy.margins import BARE, CALM_LOAD, EASY, MOST_CONFIDENT, NARROW, TIGHT, worth_at
@@ -37,7 +37,7 @@ from entlink.policy.room import (
 )
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
-from entlink.policy.shares import HOARDING, Flow, Shares, has_place
+from entlink.policy.shares import HOARDING, Flow, Room, Shares, has_place
 from entlink.policy.slow_steps import FOR_SLOW_STEPS, SlowRefusal
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
@@ -68,11 +68,16 @@ class Admission(Schedule):
     def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
         super().begin(clock, calibrated, link, now)
         self._claim, self._shapes = WarmingClaim(), Shapes(self)
+        self._accounts: dict[Slice, Flow] = {}
         if self._shares_on != (clock, calibrated):
             self._shares = Shares(partial(needs_room, self), self.reserve)
             self._shares_on = clock, calibrated
         for job in list(self._shares.seated):
             self._shares.unseat(job, now)
+
+    def set_windows(self, slices: list[Slice], now: int) -> None:
+        super().set_windows(slices, now)
+        self._accounts = {w: flow for w, flow in self._accounts.items() if w in self.slices.near}
 
     def quote(self, job: Job, now: int) -> Quote:
         self.queue.catch_up()
@@ -202,9 +207,7 @@ class Admission(Schedule):
         entry.allowance = 1 - job.terms.confidence
         self.follow_holds(now)
         costs = costs_of_holds(self, entry, self._shares.is_modest(flow), now) if has_lapsed else []
-        if costs is None or (
-            has_lapsed and not self.calendar.has_qubits(entry, self.reserve_for(job), now)
-        ):
+        if costs is None or (has_lapsed and not has_qubits(self, entry, now)):
             return False
         self._take(job, flow, Judgement(0, None, entry, changes, costs=costs), now)
         return True
@@ -273,7 +276,8 @@ class Admission(Schedule):
         return self._account(job, job.window, plan, now) if job.window else flow
 
     def _account(self, job: Job, window: Slice, plan: Plan, now: int) -> Flow:
-        flow = window.account = window.account or Flow(job, plan, now)
+        """A window's orders count as a flow of their own, which is always within its share."""
+        flow = self._accounts[window] = self._accounts.get(window) or Flow(job, plan, now)
         flow.job, flow.plan = job, plan
         return flow
 
@@ -295,7 +299,7 @@ class Admission(Schedule):
     def _has_no_place(self, job: Job) -> bool:
         seated = self._shares.seated
         is_crowded = len(seated) + 1 > PLACES * (1 - self.reserve)
-        return is_crowded and not has_place(PLACES, job.flow, seated, self.reserve)
+        return is_crowded and not has_place(PLACES, job, seated, self.reserve)
 
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         shares = self._shares
@@ -317,6 +321,8 @@ class Admission(Schedule):
             self.queue.change(judgement.changes)
             self._book(job, line, now)
             self._reserve(job, part=line.booked)
+            if job.window:
+                self._follow_windows(now)
         self._claim.admitted(job.flow)
         return Quote(judgement.chance)
 
@@ -407,12 +413,14 @@ class Admission(Schedule):
         self, job: Job, plan: Plan, flow: Flow, now: int, is_free: bool = False
     ) -> Judgement:
         shares, confidence = self._shares, job.terms.confidence
-        room = None if is_free else shares.room(flow, plan.kept_ns if job.group else 0.0)
+        room = (
+            None if is_free or job.window else shares.room(flow, plan.kept_ns if job.group else 0.0)
+        )
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         if self.slices.all:
-            claimed = self.calendar.claimed(now)
-            job.spared = self.calendar.spared(job, shares.is_modest(flow), claimed, now)
+            long = self.calendar.in_windows(now)
+            job.spared = self.calendar.spared(job, shares.is_modest(flow), long, now)
         entry, changes = self._place(job, plan, flow, keep, now)
         if job.window and self.queue.entries and entry.risk > LEAST_RISK and job.starts is None:
             entry, changes = self._place_first(entry, keep, now) or (entry, changes)
@@ -443,19 +451,23 @@ class Admission(Schedule):
             return Judgement(chance, None, entry, changes)
         if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
+        if not job.window and self._is_over_its_share(entry, flow, room, now):
+            return Judgement(chance, Cause.SHARE, entry)
+        if (costs := costs_of_holds(self, entry, shares.is_modest(flow), now)) is None:
+            return Judgement(chance, Cause.QUBITS, entry)
+        return Judgement(chance, None, entry, changes, costs=costs)
+
+    def _is_over_its_share(self, entry: Entry, flow: Flow, room: Room | None, now: int) -> bool:
+        job, plan, shares = entry.job, entry.plan, self._shares
         is_behind = self.lobby.has_modest_before(flow, shares) if self.lobby.waits else False
-        if self.bookings.active and deadline_ns < 2 * ROUND_NS and not is_behind:
-            is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
+        if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
+            is_behind = not shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
         is_behind |= shares.timed_rest_ns(job, flow, now) > 0
         if plan.is_rationed:  # Beside flows that need them, it is promised half of its qubits.
             needs = plan.grant * entry.time[0] / max(entry.expires - now - entry.kept_ns, 1)
             is_behind |= needs > max(spare_qubits(self, shares, job), plan.grant / 2)
-        if is_behind or (room and not leaves_room(self, shares, room, entry, now)):
-            return Judgement(chance, Cause.SHARE, entry)
-        if (costs := costs_of_holds(self, entry, shares.is_modest(flow), now)) is None:
-            return Judgement(chance, Cause.QUBITS, entry)
-        return Judgement(chance, None, entry, changes, costs=costs)
+        return is_behind or bool(room and not leaves_room(self, shares, room, entry, now))
 
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
@@ -466,8 +478,9 @@ class Admission(Schedule):
         So where places are short, a modest flow's brief job goes as early as the most urgent ones.
         """
         queue, own_ns = self.queue, plan.alone.time[0]
-        is_large = own_ns > self.reserve * (job.deadline - now) and not job.window
-        kept = max(keep, self.reserve) if is_large else keep
+        kept = keep
+        if own_ns > self.reserve * (job.deadline - now) and not job.window:
+            kept = max(keep, self.reserve)
         if (
             queue.entries
             and len(self._shares.seated) >= PLACES * (1 - self.reserve)
@@ -479,7 +492,7 @@ class Admission(Schedule):
                 changes = passing(queue, entry, keep, self._shares.is_light(flow), now)
                 if changes is not None:
                     return entry, changes
-        entry = queue.forecast(job, plan, job.deadline, kept, now)
+        entry = queue.forecast(job, plan, job.deadline - job.early_ns, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
         changes = passing(queue, entry, keep, self._shares.is_light(flow), now)
@@ -527,6 +540,8 @@ class Admission(Schedule):
             self.standing.add(booking)
             self.standing.adopt(trial)
             job.trial = None
+            if job.window:
+                self._follow_windows(now)
         elif quote.cause in (Cause.QUEUE, Cause.QUBITS):
             again = partial(standing_admission.judge, self, job, now)
             blame_timed_sets(self, self._shares, job, lambda: bool(again().booking), now)

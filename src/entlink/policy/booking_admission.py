@@ -12,6 +12,7 @@ from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS
 from entlink.policy.bookings import BOOKING_NS, ROUND_NS, BookingLine
 from entlink.policy.calendar import allowed
+from entlink.policy.demands import of_line
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
@@ -58,19 +59,21 @@ def _judge(
     chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
     if chance < job.terms.confidence or not chance:
         return Judgement(chance, Cause.QUEUE)
-    part = job.remaining / plan.source.rate_beside(0) / limit
+    part = job.remaining / plan.source.rate_beside(0) / max(limit - job.early_ns, MS)
     if not job.window and own + part > allowed(1, others, schedule.reserve, in_use):
         return Judgement(chance, Cause.RESERVE)
     if not job.window and own + part > share:  # It is unlimited on a link with time to spare.
         return Judgement(chance, Cause.SHARE)
     left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - bookings.booked
-    if bookings.speed < 1 - schedule.reserve and part > left:
+    if bookings.speed < 1 - schedule.reserve and part > left - schedule.unused_by_windows(
+        job.window, now
+    ):
         return Judgement(chance, Cause.QUBITS)
     spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
     line = _line(job, plan, job.remaining, limit, spare_ns, starts)
     line.heard_at = now
     line.booked, job.setting = min(line.booked, free), plan.setting
-    if not schedule.calendar.has_time(job, line.booked, int(line.ends), now):
+    if not schedule.calendar.has_time(of_line(job, line, now), now):
         return Judgement(chance, Cause.RESERVE)
     is_light &= bool(job.window) or own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     of_reserve = 1 - schedule.reserve if is_light else schedule.reserve * (starts > now)
@@ -111,10 +114,11 @@ def _limit(job: Job, plan: Plan, now: int) -> int:
 
 def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: int) -> BookingLine:
     """A line ends early by its slack, and by as much again in case an order in front overruns."""
-    rate, limit = plan.source.rate_beside(0), max(limit, MS)
+    rate, early_ns = plan.source.rate_beside(0), max(min(job.early_ns, limit - MS), 0)
+    limit = max(limit - early_ns, MS)
     slack_ns = max(min(ROUND_NS, limit / 20, spare_ns / 4), 0)
     length_ns = max(limit - 2 * slack_ns - _LAST_PAIRS / rate, limit / 2)
     starts = now + plan.opening_ns
     return BookingLine(
-        pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made
+        pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made, early_ns
     )

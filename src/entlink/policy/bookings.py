@@ -53,6 +53,8 @@ class BookingLine:
     """The booking is owed no pace before this time."""
     heard_at: int
     made: int
+    early_ns: float = 0.0
+    """If it falls behind, the line may end so much later."""
     counted: float = 0.0
     """The moment that the committed pairs have reached."""
     expected: float = 0.0
@@ -132,6 +134,9 @@ class Bookings:
             )
             line.heard_at, line.last_batch = now, job.made - line.made
         line.made, job.batch_ns = job.made, _shortened(job.batch_ns, batch_ns(job, now))
+        if line.early_ns and (pace := line.booked * self.rate_of(job)):
+            late_ns = min(max(line.counted + job.remaining / pace - line.ends, 0), line.early_ns)
+            line.ends, line.early_ns = line.ends + late_ns, line.early_ns - late_ns
         line.need = job.remaining / max(line.ends - line.counted, MS)
         may_need = (job.remaining + job.unsure) / max(line.ends - line.counted, MS)
         if may_need * 1.01 < line.booked * self.rate_of(job):

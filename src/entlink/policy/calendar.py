@@ -2,36 +2,40 @@
 
 Claims leave the reserve to newcomers, who may borrow it only briefly. A newcomer's own orders may
 be long too, so each flow also leaves room outside the reserve for the next flow's.
+
+An order's demand is charged once. Its window covers as much of it as it can, and the rest of the
+link is charged for the window and for what that leaves uncovered.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 from entlink.model.allowance import Meter
 from entlink.model.orders import Cause, Limits, Quote, Reason
 from entlink.model.refusals import over_limit
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import MAX_AHEAD_MS
+from entlink.policy import demands
 from entlink.policy.bookings import BOOKING_NS, ROUND_NS, Bookings
-from entlink.policy.entries import Entry
+from entlink.policy.demands import Demand
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import Queue
-from entlink.policy.timeline import Claim
+from entlink.policy.timeline import Claim, stretches
 from entlink.policy.windows import Resource, Slice, Slices
 
 LENT_NS = 30 * SECOND
 """All flows together may borrow the whole reserve for this long, or a part of it for longer."""
+_LENT_PAIRS = 30
+"""A pair cannot be divided, so a slow link lends its time for as long as so many take."""
 FOR_SMALL_FLOWS = 0.125
 """Beside the reserve, large flows leave this part of it again, for small flows' long orders."""
 _SURE = 0.9
-_DIGITS = 12
-"""Sums of windows are rounded, so that those that cancel out leave nothing."""
+_SLIGHT = 1e-7
 _LONG_LOANS = 0.25
 """Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
 _NO_ROOM = Quote(0.0, Reason.OVER_SHARE, cause=Cause.RESERVE)
-_Check = tuple[list[Claim], Callable[[float, float], bool]]
 
 
 def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) -> float:
@@ -52,6 +56,12 @@ def holds_too_many(qubits: int, own: float, others: float, reserve: float) -> bo
     return is_last or own >= allowed(qubits, others, reserve) + 1
 
 
+def most_held(qubits: int, reserve: float) -> float:
+    """The most that all flows may hold, if none borrows."""
+    is_last_kept = reserve > 0 and qubits > 1
+    return min((1 - reserve) * qubits + 1 - _SLIGHT, qubits + _SLIGHT * (1 - 2 * is_last_kept))
+
+
 def ration(qubits: int, held: int, reserve: float) -> int:
     """The qubits for an order that renews its holds, beside those that are `held` for long."""
     return max(int(allowed(qubits, held, reserve)), 1)
@@ -64,6 +74,11 @@ def _cap(reserve: float, is_whole: bool) -> float:
     Its flow then leaves only half as much for the next.
     """
     return (1 - reserve) * (1 - reserve / (1 + is_whole))
+
+
+def _most_of_all(own: float, reserve: float) -> float:
+    """The most that all flows may have for good, if the one that asks has so much."""
+    return 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
 
 
 def most_for_standing(for_ns: float, reserve: float) -> float:
@@ -80,198 +95,200 @@ def least_deadline_ns(time_ns: float, reserve: float) -> float:
     return max(time_ns / (1 - reserve), unlent_ns / (1 - reserve) ** 2 + slack_ns)
 
 
-def steps(claims: list[Claim], span: Claim) -> Iterator[tuple[int, float, float]]:
-    """Each stretch of the span: its length, what the span's flow claims, and what others do."""
-    changes = [(span.ends, False, 0.0)]
-    for flow, amount, ends, starts in claims:
-        if starts < span.ends and ends > span.starts:
-            changes += (starts, flow == span.flow, amount), (ends, flow == span.flow, -amount)
-    since, sums = span.starts, [0.0, 0.0]
-    for at, is_own, amount in sorted(changes):
-        if (at := min(at, span.ends)) > since:
-            yield at - since, sums[True], sums[False]
-            since = at
-        sums[is_own] += amount
-
-
-def peak(claims: list[Claim], span: Claim) -> tuple[float, float]:
-    """What the span's flow and the others claim when they claim most together."""
-    return max([step[1:] for step in steps(claims, span)], key=sum, default=(0, 0))
-
-
-def _nearest_start(wanted: Claim, within: Claim, checks: Iterable[_Check]) -> int | None:
-    """The nearest start from which a claim of that length would meet no stretch that lacks room."""
-    full, length_ns = [(within.ends, NEVER)], wanted.ends - wanted.starts
-    for claims, lacks in checks:
-        at = within.starts
-        for step_ns, own, others in steps(claims, within):
-            full += [(at, at + step_ns)] * lacks(own, others)
-            at += step_ns
-    starts, since = [], within.starts
-    for begins, ends in sorted(full):
+def _nearest_start(wanted: Claim, within: Claim, full: list[tuple[int, int]]) -> int | None:
+    """The nearest start from which a claim of that length would meet no time that is full."""
+    starts, since, length_ns = [], within.starts, wanted.ends - wanted.starts
+    for begins, ends in sorted([*full, (within.ends, NEVER)]):
         if begins - since >= length_ns:
             starts.append(min(max(wanted.starts, since), begins - length_ns))
         since = max(since, ends)
     return min(starts, key=lambda at: abs(at - wanted.starts), default=None)
 
 
+def _largest_of_kin(holding: Iterable[Demand]) -> list[Demand]:
+    ranked = sorted(holding, key=lambda each: (each.qubits, each.free_at))
+    return [*{each.kin or number: each for number, each in enumerate(ranked)}.values()]
+
+
 class Calendar:
     def __init__(self, queue: Queue, bookings: Bookings, slices: Slices, reserve: float) -> None:
         self._queue, self._bookings, self._reserve = queue, bookings, reserve
         self._slices = slices
+        self._time, self._qubits = slices.timelines["part"], slices.timelines["qubits"]
         self._meters = defaultdict[tuple[str, int], Meter](Meter)
         """For each owner that has limits, the link time that it has lately taken with no claim."""
 
-    def _promises(self, now: int, queued_over_ns: int) -> list[tuple[Job, float, float]]:
-        """Each long job with its part and its end. A queued one must have so long to go."""
-        lines, standing = self._bookings.lines.items(), self._queue.standing.bookings.items()
-        parts = [(job, line.booked, line.ends) for job, line in lines]
-        parts += [(job, each.part, each.cadence.ends) for job, each in standing]
-        for entry in self._queue.entries:
-            if (for_ns := entry.expires - now) > queued_over_ns:
-                parts.append((entry.job, entry.work.time[0] / for_ns, entry.expires))
-        return parts
+    # The admitted orders' demands
 
-    def _times(self, over_ns: int, now: int, own: Slice | None = None) -> list[Claim]:
-        """The orders' claims on the time. A window stands for its orders, but not the `own`."""
-        near = self._slices.near
-        return [
-            Claim(job.flow, part, max(int(ends), now + 1))
-            for job, part, ends in self._promises(now, over_ns)
-            if job.window is own or job.window not in near
-        ]
+    def _for_time(self, over_ns: int, now: int, *, of_windows: bool = False) -> list[Demand]:
+        """A queued job counts only if it has so long to go."""
+        found = []
+        for job, line in self._bookings.lines.items():
+            if job.window or not of_windows:
+                found.append(demands.of_line(job, line, now))
+        for job, booking in self._queue.standing.bookings.items():
+            if job.window or not of_windows:
+                found.append(demands.of_turns(booking, booking.part))
+        for job, entry in self._queue.by_job.items():
+            if entry.expires - now > over_ns and (job.window or not of_windows):
+                found.append(demands.of_entry(entry, now))
+        return found
 
-    def times(self, span: Claim, over_ns: int, now: int) -> list[Claim]:
-        """All the claims on the span's time."""
-        return self._slices.claims("part", span.ends) + self._times(over_ns, now)
+    def _for_qubits(self, longer_ns: int, now: int, *new: Demand) -> list[Demand]:
+        """Slow holds count once they have begun, and until then only if they will be longer."""
+        queue = self._queue
+        coming = [demands.of_turns(each, each.part) for each in queue.standing.bookings.values()]
+        coming += [demands.of_entry(e, now) for e in queue.entries if e.plan.kept_ns > longer_ns]
+        found = [each for each in (*coming, *new) if each.kept_ns > longer_ns]
+        found += map(demands.of_holds, queue.held.by_half.values())
+        return _largest_of_kin([each for each in found if each.qubits and each.free_at > now])
 
-    def holds(self, span: Claim, longer_ns: int) -> list[Claim]:
-        """All the claims on the span's qubits."""
-        return self._holds(longer_ns) + self._slices.claims("qubits", span.ends)
+    def _times(self, over_ns: int, now: int, but: Slice | None = None) -> list[Claim]:
+        """What the rest of the link is charged beside its windows, of which one may be left out."""
+        claims, slices = self._slices.without("part", but) if but else [], self._slices
+        for each in self._for_time(over_ns, now):
+            window = each.window
+            is_covered = window and window is not but and window in slices.all
+            claims.append(each.time(slices.end_of(window) if window and is_covered else -NEVER))
+        return claims
 
-    def _peak(
-        self, of: Resource, claims: list[Claim], span: Claim, but: Slice | None = None
-    ) -> tuple[float, float]:
-        """The `peak` of these claims together with the windows'."""
-        slices = self._slices
-        if not (slices.all and slices.any_before(span.ends)):
-            return peak(claims, span)
-        if but and but in slices.all:
-            left_out = slices.claim(of, but)
-            claims = [*claims, left_out._replace(amount=-left_out.amount)]
-        at, peaks = span.starts, []
-        for length_ns, own, others in steps(claims, span):
-            more = slices.peak(of, span.flow, at, at := at + length_ns)
-            peaks.append((round(own + more[0], _DIGITS), round(others + more[1], _DIGITS)))
-        return max(peaks, key=sum, default=(0, 0))
-
-    def claimed(self, now: int) -> dict[Slice, float]:
-        """How much of each window's part its long orders have taken, if it has any."""
-        parts: dict[Slice, float] = {}
-        for job, part, _ in self._promises(now, BOOKING_NS):
-            if window := job.window:
-                parts[window] = min(parts.get(window, 0) + part, window.part)
-        return parts
-
-    def unclaimed(self, window: Slice, now: int) -> float:
-        """What the window's long orders have left of its part."""
-        return window.part - self.claimed(now).get(window, 0)
-
-    def all_unclaimed(self, claimed: dict[Slice, float]) -> float:
-        """The same for all the near windows together."""
-        near = self._slices.near
-        taken = sum([part for window, part in claimed.items() if window in near])
-        return round(self._slices.near_part - taken, _DIGITS)
-
-    def _holds(self, longer_ns: int, *new: Entry) -> list[Claim]:
-        """The claims on the qubits: of slow holds, and of orders that will hold for longer.
-
-        A group keeps the set of only one round, and rationed orders take turns. So each counts
-        once, with its largest claim.
-        """
-        sets = [
-            (held.is_rationed or held.group, Claim(held.flow, held.count, held.free_at))
-            for held in self._queue.held.by_half.values()
-            if held.kept_ns > BRIEF_HOLD_NS
-        ]
-        for entry in (*self._queue.entries, *new):
-            if (plan := entry.plan).kept_ns > longer_ns:
-                count = plan.grant if plan.is_rationed else entry.most_held
-                claim = Claim(entry.job.flow, count, entry.expires + int(plan.kept_ns))
-                sets.append((plan.is_rationed or entry.job.group, claim))
-        largest = {kin: claim for kin, claim in sorted(sets, key=lambda s: s[1][1:]) if kin}
-        return [claim for kin, claim in sets if not kin] + [*largest.values()]
+    def _holds(
+        self, longer_ns: int, now: int, *new: Demand, but: Slice | None = None
+    ) -> list[Claim]:
+        """The same for qubits, of which a window's orders can hold more than it covers."""
+        claims, inside = self._slices.without("qubits", but), defaultdict[Slice, list[Claim]](list)
+        for each in self._for_qubits(longer_ns, now, *new):
+            claims.append(each.holds())
+            if (window := each.holds_in) and window is not but and window in self._slices.all:
+                inside[window].append(claims[-1])
+        for window, own in inside.items():
+            size = self._slices.claim("qubits", window)
+            claims += [
+                Claim(size.flow, -min(each.own, size.amount), each.ends, each.starts)
+                for each in stretches(own, size)
+            ]
+        return claims
 
     def booked(self, job: Job, now: int) -> tuple[float, float]:
-        """The parts that the job's flow and the others have booked before its deadline."""
-        span = Claim(job.flow, 0, max(job.deadline, now + 1), now)
-        return self._peak("part", self._times(NEVER, now, job.window), span, job.window)
+        """The parts that the job's flow and the others have booked before it is due."""
+        span = Claim(job.flow, 0, job.due if now < job.due else max(job.deadline, now + 1), now)
+        return self._time.peak(self._times(NEVER, now, job.window), span)
 
     def held(self, job: Job, longer_ns: int, after_ns: int, now: int) -> int:
         """The most qubits that such holds take, from so soon until the job's deadline."""
         span = Claim("", 0, max(job.deadline, now + after_ns + 1), now + after_ns)
-        return round(sum(self._peak("qubits", self._holds(longer_ns), span, job.window)))
+        return round(sum(self._qubits.peak(self._holds(longer_ns, now, but=job.holds_in), span)))
 
-    def has_time(self, job: Job, part: float, ends: int, now: int) -> bool:
-        reserve, new = self._reserve, Claim(job.flow, part, ends, now)
-        if job.window or part * (ends - now) <= reserve * NEWCOMER_WAITS_NS:
+    # A new demand
+
+    def _time_outside(self, new: Demand, now: int) -> Claim:
+        """What the job's window does not cover."""
+        return new.time(max(self._slices.end_of(new.window), now) if new.window else now)
+
+    def _holds_outside(self, new: Demand, since: int, now: int) -> Claim:
+        """The same for its qubits, of which the window must have enough from `since` on."""
+        if (window := new.holds_in) and window in self._slices.all:
+            holding = self._for_qubits(BRIEF_HOLD_NS, now, new)
+            own = [each.holds() for each in holding if each.holds_in is window]
+            if all(
+                each.own <= window.qubits + _SLIGHT for each in stretches(own, new.holds(since))
+            ):
+                return new.holds(max(self._slices.end_of(window), now))
+        return new.holds(now)
+
+    def _last_start(self, new: Demand, now: int) -> int:
+        """A window's order could wait until then for its earlier holds, so it need not.
+
+        They overlap only within the next second, and only where no other window is in the way.
+        """
+        if not new.holds_in or self._slices.any_near_but(new.holds_in):
+            return now
+        spare_ns = max(1 - new.part / new.holds_in.part, 0) * (new.ends - now)
+        return now + int(min(spare_ns, NEWCOMER_WAITS_NS))
+
+    def has_time(self, new: Demand, now: int) -> bool:
+        reserve, span = self._reserve, self._time_outside(new, now)
+        if span.amount * (span.ends - span.starts) <= reserve * NEWCOMER_WAITS_NS or not reserve:
             return True
-        cap = _cap(reserve, bool(job.terms.periods) or job.terms.hold_ns > BRIEF_HOLD_NS)
+        assert new.job is not None
+        terms, times = new.job.terms, self._times(NEWCOMER_WAITS_NS, now)
+        cap = _cap(reserve, bool(terms.periods) or terms.hold_ns > BRIEF_HOLD_NS)
+        if not (times or self._slices.all or new.part > cap):
+            return True
+        least = _most_of_all(self._time.own_peak(times, span) + new.part, reserve)
+        loan_ns = reserve * max(LENT_NS, _LENT_PAIRS / (self._bookings.unit_rate or math.inf))
         own_ns = lent_ns = borrowed_ns = 0.0
-        for length_ns, own, others in steps(self.times(new, NEWCOMER_WAITS_NS, now), new):
-            own += new.amount
-            most = 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
+        for starts, ends, own, others in self._time.beyond(
+            times, span, cap - new.part, least - new.part
+        ):
+            own += new.part
+            most, length_ns = _most_of_all(own, reserve), ends - starts
             own_ns += max(own - cap, 0) * length_ns
             lent_ns += max(others - most, 0) * length_ns
             borrowed_ns += min(max(own + others - most, 0), own) * length_ns
-        # A flow may borrow only a part of what others have left, so there is some for the next.
-        loan_ns = reserve * LENT_NS
-        most_ns = (1 - reserve) * max(loan_ns - lent_ns, 0)
-        return not reserve or (own_ns <= (1 - reserve) * loan_ns and borrowed_ns <= most_ns)
-
-    def has_qubits(self, entry: Entry, reserve: float, now: int) -> bool:
-        """An open window or a rationed order needs its qubits at once, so all slow holds count."""
-        plan, qubits = entry.plan, self._queue.held.qubits
-        if plan.kept_ns <= BRIEF_HOLD_NS or plan.is_rationed or entry.job.window:
-            return True
-
-        def held(longer_ns: int, since: int) -> tuple[float, float]:
-            span = Claim(entry.job.flow, 0, entry.expires + int(plan.kept_ns), since)
-            return self._peak("qubits", self._holds(longer_ns, entry), span)
-
-        if plan.kept_ns > LENT_NS:
-            own, others = held(LENT_NS, now + LENT_NS)
-            lent = _LONG_LOANS * (own < qubits * reserve * _LONG_LOANS + 1)
-            if holds_too_many(qubits, own + others, 0, reserve * (1 - lent)):
+            # A flow may borrow only a part of what others have left, so there is some for the next.
+            if max(own_ns, borrowed_ns and borrowed_ns + (1 - reserve) * lent_ns) > (
+                (1 - reserve) * loan_ns
+            ):
                 return False
-        if self._slices.near or any(each.plan.is_rationed for each in self._queue.entries):
-            return not holds_too_many(qubits, *held(BRIEF_HOLD_NS, now), reserve)
-        return plan.kept_ns <= NEWCOMER_WAITS_NS or not holds_too_many(
-            qubits, *held(NEWCOMER_WAITS_NS, now + NEWCOMER_WAITS_NS), reserve
-        )
+        return True
 
-    def beyond_limits(
-        self, new: Claim, held: float, lasts_ns: int, limits: Limits, now: int
+    def has_qubits(self, new: Demand, reserve: float, now: int) -> bool:
+        """A window or a rationed order needs its qubits at once, so all slow holds count."""
+        if not new.qubits:
+            return True
+        qubits = self._queue.held.qubits
+        span = self._holds_outside(new, self._last_start(new, now), now)
+
+        def held(longer_ns: int, after_ns: int) -> tuple[float, float] | None:
+            later = span._replace(starts=max(span.starts, now + after_ns))
+            if new.kept_ns <= longer_ns or later.starts >= later.ends:
+                return None
+            return self._qubits.peak(self._holds(longer_ns, now, new), later)
+
+        if lasting := held(LENT_NS, LENT_NS):
+            lent = _LONG_LOANS * (lasting[0] < qubits * reserve * _LONG_LOANS + 1)
+            if holds_too_many(qubits, sum(lasting), 0, reserve * (1 - lent)):
+                return False
+        is_urgent = any(each.plan.is_rationed for each in self._queue.entries) or (
+            self._slices.all and self._beside("qubits", new.holds_in, span) > 0
+        )
+        found = held(BRIEF_HOLD_NS, 0) if is_urgent else held(NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
+        return not (found and holds_too_many(qubits, *found, reserve))
+
+    def is_newcomers(self, new: Demand, now: int) -> bool:
+        """Whether the holds of the job's flow, and of all that hold as few, fit in the reserve."""
+        kept, held = self._queue.held.qubits * self._reserve, Counter[str]()
+        for each in self._for_qubits(BRIEF_HOLD_NS, now, new):
+            held[each.holds().flow] += each.qubits * (each.holds_in is None)
+        few = [count for count in held.values() if count <= kept]
+        return 0 < new.qubits <= held[new.holds().flow] < kept and sum(few) <= kept
+
+    def beyond_limits(self, new: Demand, lasts_ns: int, limits: Limits, now: int) -> Quote | None:
+        """The refusal, if the flow may not have this for so long. Its windows were judged."""
+        time, holds = self._time_outside(new, now), self._holds_outside(new, now, now)
+        if new.kept_ns <= NEWCOMER_WAITS_NS:
+            holds = holds._replace(amount=0)
+        return self._beyond_limits(time, holds, lasts_ns, limits, now)
+
+    def _beyond_limits(
+        self, time: Claim, holds: Claim, lasts_ns: int, limits: Limits, now: int
     ) -> Quote | None:
-        """The refusal, if the flow may not have this part and these held qubits for so long."""
         if lasts_ns > limits.max_duration_ms * MS:
             return over_limit("max_duration")
         share, qubits = limits.max_share, self._queue.held.qubits
-        times, holds = (
-            [each for each in claims if each.flow == new.flow and each.ends > new.starts]
-            for claims in (
-                self.times(new, BOOKING_NS, now),
-                self.holds(new, NEWCOMER_WAITS_NS),
-            )
-        )
-        for own, amount, most in (
-            (times, new.amount, share),
-            (holds, held, math.ceil(share * qubits)),
+        for new, timeline, claims, most in (
+            (time, self._time, self._times(BOOKING_NS, now), share),
+            (holds, self._qubits, self._holds(NEWCOMER_WAITS_NS, now), math.ceil(share * qubits)),
         ):
-            if amount > most:
+            if not new.amount or new.starts >= new.ends:
+                continue
+            if new.amount > most:
                 return over_limit("max_share")
-            if amount and amount + peak(own, new)[0] > most + 1e-9:
-                return over_limit("max_share", min([each.ends for each in own]) - new.starts)
+            span, own_most = new._replace(ends=NEVER), most + _SLIGHT - new.amount
+            full = timeline.full(claims, span, own_most, math.inf, new.ends - new.starts)
+            if (first := next(full, None)) and first[0] < new.ends:
+                return over_limit("max_share", first[1] - now)
         return None
 
     def in_debt(self, job: Job, share: float, now: int) -> Quote | None:
@@ -279,11 +296,12 @@ class Calendar:
         if share >= 1:
             return None
         soon = Claim(job.flow, 0, min(job.deadline, now + BOOKING_NS), now)
-        times = [
-            c for c in self.times(soon, BOOKING_NS, now) if c.flow == job.flow and c.ends > now
-        ]
-        backlog_ns = self._meters[job.owner].backlog_ns(share - peak(times, soon)[0], now)
-        wait_ns = min([backlog_ns - NEWCOMER_WAITS_NS, *[each.ends - now for each in times]])
+        times = self._times(BOOKING_NS, now)
+        claimed = self._time.own_peak(times, soon)
+        backlog_ns = self._meters[job.owner].backlog_ns(share - claimed, now)
+        ends = [each.ends - now for each in times if each.flow == job.flow and each.ends > now]
+        ends += self._slices.ends_in_ns() * (claimed > 0)
+        wait_ns = min([backlog_ns - NEWCOMER_WAITS_NS, *ends])
         return over_limit("max_share", wait_ns) if wait_ns > 0 else None
 
     def charge(self, job: Job, cost_ns: float) -> None:
@@ -306,20 +324,71 @@ class Calendar:
 
     # Windows
 
-    def spared(self, job: Job, is_modest: bool, claimed: dict[Slice, float], now: int) -> float:
-        """The part of its time that a queued job leaves to windows, other than its own.
+    def in_windows(self, now: int) -> list[Demand]:
+        """The demands of the windows' long orders."""
+        return self._for_time(BOOKING_NS, now, of_windows=True)
+
+    def unclaimed(
+        self, window: Slice, now: int, until: int = NEVER, *, is_steady: bool = True
+    ) -> float:
+        """The part of the link that the window's long orders leave of it until that time.
+
+        Only a queued order need not keep a steady pace, so long as it is over in time.
+        """
+        closes, paces, dues = self._slices.end_of(window), 0.0, []
+        until = max(min(until, closes), now + 1)
+        for each in self.in_windows(now):
+            if each.window is window and each.job in self._queue.by_job and each.ends <= closes:
+                dues.append((each.ends, 0.0, each.part * (each.ends - now)))
+            elif each.window is window:
+                dues.append((each.ends, each.part, 0.0))
+                paces += each.part
+        least, spare_ns, since = window.part, 0.0, now
+        for at, pace, work_ns in sorted([*dues, (until, 0, 0)]):
+            spare_ns += (window.part - paces) * max(at - since, 0) - work_ns
+            paces, since = paces - pace, max(at, since)
+            if at > now and (is_steady or at >= until):
+                least = min(least, spare_ns / (min(at, until) - now))
+        return max(least, 0)
+
+    def unused(self, long: list[Demand], until: int, but: Slice | None, now: int) -> float:
+        """What their `long` orders leave of the open windows, on average until that time."""
+        near, limit = self._slices.near, max(until - now, 1)
+        claimed = defaultdict[Slice, float](float, {but: 1.0} if but else {})
+        for each in long:
+            assert each.window is not None
+            if each.ends <= until or each.job not in self._queue.by_job:  # Or it is served later.
+                claimed[each.window] += each.part * min(max(each.ends - now, 0) / limit, 1)
+        taken = sum([min(part, window.part) for window, part in claimed.items() if window in near])
+        return max(round(self._slices.near_part - taken, 9), 0)
+
+    def beside(self, of: Resource, job: Job, until: int, now: int) -> float:
+        """The most that windows other than the job's own have before that time."""
+        return self._beside(of, job.window, Claim("", 0, max(until, now + 1), now))
+
+    def _beside(self, of: Resource, own: Slice | None, span: Claim) -> float:
+        return sum(self._slices.timelines[of].peak(self._slices.without(of, own), span))
+
+    def spared_until(self, job: Job, until: int, long: list[Demand], now: int) -> float:
+        """The part of its time that a long job leaves to windows, other than its own."""
+        slices, own = self._slices, job.window
+        near_part = slices.near_part - (own.part if own and own in slices.near else 0)
+        later = max(round(self.beside("part", job, until, now) - near_part, 7), 0)
+        return min(self.unused(long, until, own, now) + later, 1)
+
+    def spared(self, job: Job, is_modest: bool, long: list[Demand], now: int) -> float:
+        """The same for a queued job. One that is due early need leave no more than it can.
 
         A short job leaves less or none, as far as their orders could wait for it. In case their
         first is tight, a flood has that excuse only for two jobs, which are likely to be in time.
         """
-        limit, own = max(job.deadline - now, 1), job.window
-        part, near_part = self.all_unclaimed(claimed), self._slices.near_part
-        if own and own in self._slices.near:
-            part, near_part = part - own.part + claimed.get(own, 0), near_part - own.part
-        part = max(round(part, _DIGITS), 0)
-        if limit > NEWCOMER_WAITS_NS:
-            most = sum(self._peak("part", [], Claim("", 0, job.deadline, now), own))
-            return min(part + max(round(most - near_part, _DIGITS - 1), 0), 1)
+        if (limit := max(job.deadline - now, 1)) > NEWCOMER_WAITS_NS:
+            part = self.spared_until(job, job.deadline, long, now)
+            if job.early_ns and now < job.due:
+                needs = 1 - self._reserve - self.spared_until(job, job.due, long, now)
+                part = min(part, 1 - self._reserve - needs * (job.due - now) / limit)
+            return part
+        part = self.unused(long, job.deadline, job.window, now)
         is_sure = job.terms.confidence >= _SURE  # Any other may well run on until its deadline.
         if not (part and (is_modest or (is_sure and len(self._queue.entries) < 2))):
             return min(part, 1)
@@ -328,54 +397,71 @@ class Calendar:
             part if limit > free_ns and not is_sure else max(1 - free_ns / limit, 0), part, 1
         )
 
-    def fits(self, job: Job, window: Slice, part: float, plan: Plan, now: int) -> bool:
-        """Whether the window alone could serve the job, which would claim that `part` if long."""
-        terms, free = job.terms, self.unclaimed(window, now)
-        if plan.kept_ns > BRIEF_HOLD_NS:
-            span = Claim(job.flow, 0, now + 1, now)
-            held, _ = self._peak("qubits", self._holds(BRIEF_HOLD_NS), span, window)
-            if held + plan.most_held > window.qubits:
-                return False
-        if part:
-            ends = now + terms.period_ns * terms.periods if terms.periods else job.deadline
-            free -= sum([each for at, each in window.spent.items() if at > now])
-            return part <= free and ends <= window.ends + self._slices.lag_ns
-        needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
-        return now + needs_ns <= job.deadline
+    def fit(self, job: Job, new: Demand, plan: Plan, now: int) -> int | None:
+        """None unless the window that the job `holds_in` could serve it alone, or else its
+        `early_ns`. What it needs after the window's end is judged with the rest of the link.
+        """
+        window = job.holds_in
+        assert window is not None
+        if new.qubits and self._holds_outside(new, self._last_start(new, now), now).starts == now:
+            return None
+        is_steady = job.terms.mode == "measure" or bool(job.terms.periods)
+        free = self.unclaimed(window, now, new.ends, is_steady=is_steady)
+        if not demands.is_long(job.terms):
+            needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
+            return 0 if now + needs_ns <= job.deadline else None
+        free -= sum([each for at, each in window.spent.items() if at > now])
+        early_ns = job.deadline - (ends := self._slices.end_of(window))
+        if early_ns > 0 and not job.terms.periods and plan.alone.time[0] <= free * (ends - now):
+            return early_ns
+        return 0 if new.part <= free else None
 
     def judge_window(
         self, new: Slice, limits: Limits | None, now: int
     ) -> tuple[Quote | None, int | None]:
-        """The refusal, if any, and the nearest start on the wall clock that has room.
-
-        A window borrows nothing, as another could follow at once.
-        """
-        lag_ns, reserve = self._slices.lag_ns, self._reserve
+        """The refusal, if any, and the nearest start on the wall clock that has room."""
+        lag_ns = self._slices.lag_ns
         claim = Claim(new.flow, new.part, new.ends + lag_ns, max(new.starts + lag_ns, now))
-        length_ns, qubits = claim.ends - claim.starts, self._queue.held.qubits
-        share = limits.max_share if limits else 1.0
-
-        def lacks_time(own: float, others: float) -> bool:
-            own += new.part - 1e-9
-            most = 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
-            return own > min(_cap(reserve, True), share) or own + others > most
-
-        def lacks_qubits(own: float, others: float) -> bool:
-            own += new.qubits - 1e-9
-            is_too_many = holds_too_many(qubits, own + others, 0, reserve)
-            return is_too_many or own > math.ceil(share * qubits)
-
+        length_ns, share = claim.ends - claim.starts, limits.max_share if limits else 1.0
         for reach_ns in 0, length_ns, 32 * length_ns, NEVER:
             ends = min(claim.ends + reach_ns, now + MAX_AHEAD_MS * MS)
             within = Claim(new.flow, 0, ends, max(claim.starts - reach_ns, now))
-            times = self.times(within, NEWCOMER_WAITS_NS, now), lacks_time
-            checks = times, (self.holds(within, BRIEF_HOLD_NS), lacks_qubits)
-            if (nearest := _nearest_start(claim, within, checks)) is not None:
+            full = self._full(new, share, within, length_ns, now)
+            if (nearest := _nearest_start(claim, within, full)) is not None:
                 break
-        quote = self.beyond_limits(claim, new.qubits, length_ns, limits, now) if limits else None
+        holds = claim._replace(amount=new.qubits)
+        quote = limits and self._beyond_limits(claim, holds, length_ns, limits, now)
         if nearest == claim.starts and not quote:
             return None, None
         if quote and quote.retry_after_ms is None:
             return quote, None
         free_at = None if nearest is None else nearest - lag_ns
         return over_limit("max_share") if quote else _NO_ROOM, free_at
+
+    def _full(
+        self, new: Slice, share: float, span: Claim, length_ns: int, now: int
+    ) -> list[tuple[int, int]]:
+        """The times that lack room for the window. It borrows nothing, as another could follow.
+
+        A standing order that could not keep its share beside it fills all of its own time.
+        """
+        reserve, qubits = self._reserve, self._queue.held.qubits
+        times, holds = self._times(NEWCOMER_WAITS_NS, now), self._holds(BRIEF_HOLD_NS, now)
+        part, held = new.part - _SLIGHT, new.qubits
+        most = _most_of_all(self._time.own_peak(times, span) + part, reserve) - part
+        own_most = min(_cap(reserve, True), share) - part
+        full = [*self._time.full(times, span, own_most, most, length_ns)]
+        own_most, most = math.ceil(share * qubits) + _SLIGHT, most_held(qubits, reserve)
+        full += self._qubits.full(holds, span, own_most - held, most - held, length_ns)
+        bookings = self._queue.standing.bookings.values()
+        if standing := [each for each in bookings if each.cadence.ends > span.starts]:
+            span = span._replace(ends=min(max([b.cadence.ends for b in standing]), span.ends))
+            part += sum(self._time.peak([], span))
+            held += sum(self._qubits.peak([], span))
+            for each in standing:
+                own = each.job.window if each.job.window in self._slices.all else None
+                if not each.can_spare(
+                    part - (own.part if own else 0), held - (own.qubits if own else 0)
+                ):
+                    full.append((span.starts, each.cadence.ends))
+        return full

@@ -33,11 +33,15 @@ class QubitHolds(Struct):
     is_rationed: bool = False
     sure_at: int = 0
     """By when an end would have reported an overstay of this hold, or 0 if none is awaited."""
-    group: str = ""
+    job: Job | None = None
     left: tuple[int, int] = NEVER, NEVER
     """What each end has said that it still holds."""
     due_at: int = NEVER
     """When the hold should have ended, if it is overstaying."""
+
+    @property
+    def group(self) -> str:
+        return self.job.group if self.job else ""
 
 
 class _Habit(Struct):
@@ -70,7 +74,7 @@ class HeldQubits(metaclass=Slotted):
         flow, free_at = job.flow, at + int(kept_ns)
         sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
         self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
-        held = QubitHolds(flow, len(halves), free_at, kept_ns, is_rationed, sure_at, job.group)
+        held = QubitHolds(flow, len(halves), free_at, kept_ns, is_rationed, sure_at, job)
         held.left = self._early.get(halves[0]) or held.left
         if max(held.left):
             self.by_half[halves[0]] = held

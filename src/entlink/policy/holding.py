@@ -1,6 +1,7 @@
 """What a queued order takes from the reserve, and what its holds cost the orders that booked."""
 
 from entlink.policy.bookings import ROUND_NS
+from entlink.policy.demands import of_entry
 from entlink.policy.entries import Entry
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
@@ -17,10 +18,15 @@ def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
         busy_ns += schedule.bookings.claim(entry.rank, 0.0, now)[0]
         if busy_ns > limit - entry.kept_ns:
             return True
-        if not calendar.has_time(job, entry.work.time[0] / limit, entry.expires, now):
+        if not calendar.has_time(of_entry(entry, now), now):
             return True
-    is_slow = entry.plan.kept_ns > BRIEF_HOLD_NS
-    return is_slow and not calendar.has_qubits(entry, schedule.reserve_for(job), now)
+    return entry.plan.kept_ns > BRIEF_HOLD_NS and not has_qubits(schedule, entry, now)
+
+
+def has_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
+    """A rationed order takes only those that are left."""
+    new, reserve = of_entry(entry, now), schedule.reserve_for(entry.job)
+    return entry.plan.is_rationed or schedule.calendar.has_qubits(new, reserve, now)
 
 
 def costs_of_holds(schedule: Schedule, entry: Entry, is_modest: bool, now: int) -> _Costs | None:
@@ -33,11 +39,17 @@ def costs_of_holds(schedule: Schedule, entry: Entry, is_modest: bool, now: int) 
 
 
 def _holds_up_bookings(schedule: Schedule, entry: Entry, now: int) -> bool:
-    """Whether the entry's holds would put the bookings further behind than they can afford."""
+    """Whether the entry's holds would put the bookings further behind than they can afford.
+
+    The bookings cannot turn to the time of the windows.
+    """
     queue, bookings, for_ns = schedule.queue, schedule.bookings, entry.plan.kept_ns
     busy_ns = entry.start_ns + entry.time[0]
     holds = sorted(queue.holds(now + busy_ns, queue.position_of(entry.rank)) + entry.work.leaves)
     speed = schedule.speed(holds, for_ns + 1) * schedule.standing.free
+    unused = for_ns > NEWCOMER_WAITS_NS and schedule.unused_by_windows(entry.job.holds_in, now)
+    if unused and speed < bookings.active_part + unused:
+        return True
     if speed >= bookings.active_part:
         return False
     behind_ns = bookings.behind_ns(now) + busy_ns * bookings.active_part
@@ -62,6 +74,7 @@ def _costs_to_standing(
     for booking in schedule.standing.bookings.values():
         by = entry.expires + plan.kept_ns
         cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in fullest])
+        cost = max(cost - booking.spared_for(entry.job, for_ns), 0)
         if cost > max(booking.credit(for_ns, keep, now), 0):
             return None
         costs.append((booking, cost))

@@ -59,6 +59,10 @@ class Job(Struct, eq=False):
     """The job's place in the queue. The lowest is served first."""
     window: Slice | None = None
     """The open window that the job has named, if it fits there."""
+    holds_in: Slice | None = None
+    """That window even if it does not fit. Its holds take the window's qubits before any others."""
+    early_ns: int = 0
+    """It is served as if its deadline were so much nearer, to be over by its window's end."""
     spared: float = 0.0
     """The part of its time that a queued job's chance leaves to other windows' orders."""
     stream_weight: int = 0
@@ -84,6 +88,10 @@ class Job(Struct, eq=False):
     @property
     def owner(self) -> tuple[str, int]:
         return self.flow, self.app_id
+
+    @property
+    def due(self) -> int:
+        return self.deadline - self.early_ns
 
     @property
     def submitted(self) -> int:

@@ -8,11 +8,9 @@ from msgspec.structs import replace
 from entlink.model.orders import MAX_DEADLINE_MS, Limits, Quote, Reason, Terms
 from entlink.model.physics import Calibration
 from entlink.policy import explanations, standing_admission
+from entlink.policy.demands import is_long
 from entlink.policy.job import Job
-from entlink.policy.margins import TIGHT
-from entlink.policy.plans import NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
-from entlink.policy.timeline import Claim
 
 LEAST_CHANCE = 0.01
 """Whatever its confidence, no order is admitted below this chance."""
@@ -26,14 +24,11 @@ def refusal(schedule: Schedule, job: Job, limits: Limits, now: int) -> Quote | N
     """For the operator's limits. Terms that the hardware cannot serve are refused for that."""
     if explanations.impossible(schedule.link, terms := job.terms):
         return None
-    plan, claim = (
-        schedule.plan(job, TIGHT),
-        Claim(job.flow, schedule.part_of(job), job.deadline, now),
-    )
-    held = plan.most_held if plan.kept_ns > NEWCOMER_WAITS_NS else 0
-    lasts_ns = max(terms.deadline_ns, terms.hold_ns)
-    quote = schedule.calendar.beyond_limits(claim, held, lasts_ns, limits, now)
-    return quote or schedule.calendar.in_debt(job, limits.max_share, now)
+    new, lasts_ns = schedule.demand_of(job, now), max(terms.deadline_ns, terms.hold_ns)
+    new = new if is_long(terms) else new._replace(part=0)
+    if quote := schedule.calendar.beyond_limits(new, lasts_ns, limits, now):
+        return quote
+    return None if job.window else schedule.calendar.in_debt(job, limits.max_share, now)
 
 
 def obstacle(

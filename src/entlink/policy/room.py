@@ -9,6 +9,7 @@ from entlink.model.orders import Terms
 from entlink.policy import explanations, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.calendar import holds_too_many
+from entlink.policy.demands import of_entry
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
@@ -37,9 +38,13 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
     """Whether other flows' orders would still fit beside the entry, or fit as well as before.
 
     No room is kept for an order that an idle link would refuse. And an idle link takes an order
-    that is soon over, or that the others are unlikely to meet.
+    that is soon over, or that the others are unlikely to meet. A few held qubits are a newcomer's.
     """
     queue = schedule.queue
+    if entry.plan.kept_ns > BRIEF_HOLD_NS and schedule.calendar.is_newcomers(
+        of_entry(entry, now), now
+    ):
+        return True
     examples = [flow for flow in room.examples if needs_room(schedule, flow.job)]
     is_idle = not queue.entries and schedule.standing.part < schedule.reserve
     if is_idle and entry.plan.kept_ns < shares.shortest_ns / 2:
@@ -106,7 +111,9 @@ def blame_timed_sets(
     is limited for one that would have more than its share, its bookings included.
     """
     queue, own = schedule.queue, shares.flows.get(job.flow)
-    others = {e: shares.seated[e.job] for e in queue.timed if e.job.flow != job.flow}
+    others = {
+        e: shares.seated[e.job] for e in queue.timed if e.job.flow != job.flow and not e.job.window
+    }
 
     def fits_beside(flow: Flow | None) -> bool:
         with queue.without({entry for entry, its in others.items() if its is not flow}, now):

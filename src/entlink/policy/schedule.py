@@ -17,10 +17,11 @@ from entlink.model.physics import Calibration
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy import starts
-from entlink.policy.bookings import BOOKING_NS, BookingLine, Bookings, batch_ns
+from entlink.policy import demands, starts
+from entlink.policy.bookings import BookingLine, Bookings, batch_ns
 from entlink.policy.calendar import Calendar, allowed, ration
-from entlink.policy.duration import plus
+from entlink.policy.demands import Demand
+from entlink.policy.duration import NOTHING, plus, quantile
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
 from entlink.policy.job import Job
@@ -31,7 +32,7 @@ from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, least_patience_ns, pla
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.squeezes import squeezing
-from entlink.policy.standing import Standing
+from entlink.policy.standing import Booking, Standing
 from entlink.policy.windows import Slice, Slices
 
 _HOLDS_AHEAD_NS = 4 * SECOND
@@ -154,7 +155,6 @@ class Schedule(ABC):
 
         A job that has to be restored has lost time, so it reserves at most a busy link's margin.
         """
-        place = TIGHT, 0, 0, 0
         if entry:
             plan, behind_ns = entry.plan, entry.rank - job.deadline
             held = self._held_beside(job) if plan.may_hoard else 0
@@ -164,38 +164,88 @@ class Schedule(ABC):
                 round(100 * (entry.keep - job.spared)),
                 held,
             )
+        else:
+            place = TIGHT, 0, 0, 0
         percent = math.ceil(100 * self.reserve_for(job))
-        job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part)
+        job.reservation = Reservation(
+            pack(job.delays), percent, *place, Place.HELD, part, job.window is not None
+        )
 
     def room_for(self, job: Job, now: int) -> float:
         """The part of the link that the job may book. A standing job can keep what it has."""
         own, others = self.calendar.booked(job, now)
         has = booking.part if (booking := self.standing.bookings.get(job)) else 0.0
-        in_window = self.calendar.unclaimed(job.window, now) if job.window else 0
+        in_window = self.calendar.unclaimed(job.window, now, job.deadline) if job.window else 0
         return min(has + max(allowed(1, others, self.reserve) - own, in_window), 1 - self.reserve)
 
     def set_windows(self, slices: list[Slice], now: int) -> None:
-        """Later orders must leave these their time within the long jobs that are already queued."""
         self.slices.set(slices)
-        claimed = self.calendar.claimed(now)
-        for entry in [entry for entry in self.queue.entries if now < entry.expires]:
-            if (more := self.calendar.spared(entry.job, True, claimed, now) - entry.job.spared) > 0:
-                entry.job.spared, entry.keep = entry.job.spared + more, entry.keep + more
-                entry.kept_ns += more * (entry.expires - now)
+        self._follow_windows(now)
+
+    def _follow_windows(self, now: int) -> None:
+        """Admitted jobs keep for the windows what those may yet ask for, as far as they have it."""
+        queue, calendar, long = self.queue, self.calendar, self.calendar.in_windows(now)
+        for booking in self.standing.bookings.values():
+            self.allow_for_windows(booking, now, long)
+        slack_ns: list[float] = []
+        for position, entry in enumerate(queue.entries):
+            if (limit := entry.expires - now) > NEWCOMER_WAITS_NS:
+                job, wanted = entry.job, calendar.spared(entry.job, True, long, now)
+                reserve = max(min(entry.keep - job.spared, self.reserve), 0)
+                if (more := wanted + reserve - entry.keep) > 0:
+                    slack_ns = slack_ns or self._slack_ns(now)
+                    more = max(min(more, slack_ns[position] / limit), 0)
+                    entry.kept_ns = entry.reserve_ns(now) + more * limit
+                    entry.keep += more
+                job.spared = min(wanted, entry.keep - reserve)
+
+    def _slack_ns(self, now: int) -> list[float]:
+        """The time that each queued job neither needs nor keeps."""
+        queue, end, found = self.queue, NOTHING, []
+        queue.catch_up()
+        queue.ahead(len(queue.entries), now)
+        for entry, claim in zip(queue.entries, queue.claims(now), strict=True):
+            end, limit = plus(end, entry.time), (entry.expires - now) * self.standing.free
+            needs_ns = quantile(*plus(end, claim), max(1 - entry.job.terms.confidence, 1e-3))
+            found.append(limit - needs_ns - entry.reserve_ns(now))
+        return found
+
+    def allow_for_windows(
+        self, booking: Booking, now: int, long: list[Demand] | None = None
+    ) -> None:
+        calendar, job, ends = self.calendar, booking.job, booking.cadence.ends
+        booking.windows = 0, 0
+        if self.slices.all:
+            long = calendar.in_windows(now) if long is None else long
+            part = calendar.spared_until(job, ends, long, now)
+            booking.windows = part, calendar.beside("qubits", job, ends, now)
 
     def use_window(self, job: Job, window: Slice, now: int) -> None:
         """A job that does not fit is judged as any other. One that does is within its share."""
-        if self.calendar.fits(job, window, self.part_of(job), self.plan(job, TIGHT), now):
-            job.window, job.limits = window, job.limits and replace(job.limits, max_share=1.0)
+        job.holds_in, plan = window, self.plan(job, TIGHT)
+        early_ns = self.calendar.fit(job, self.demand_of(job, now), plan, now)
+        if early_ns is not None or (job.reservation and job.reservation.is_in_window):
+            job.window, job.early_ns = window, early_ns or 0
             self.slices.note(window, job.terms.deadline_ns)
 
-    def part_of(self, job: Job) -> float:
-        """About how much of the link the job will claim. A short one claims nothing."""
+    def unused_by_windows(self, but: Slice | None, now: int) -> float:
+        """The part of the link for which the open windows may yet book orders or hold qubits."""
+        if not self.slices.near:
+            return 0.0
+        own = [h for h in self.held.by_half.values() if h.job and h.job.holds_in not in (None, but)]
+        holds = sorted([(float(h.free_at - now), h.count) for h in own if h.free_at > now])
+        unused = self.calendar.unused(self.calendar.in_windows(now), now, but, now)
+        return max(unused - 1 + self.speed(holds, _HOLDS_AHEAD_NS), 0)
+
+    def demand_of(self, job: Job, now: int) -> Demand:
+        """About what the job will ask for, before it has been judged."""
         if (terms := job.terms).periods:
             most = most_for(terms, 1 - self.reserve)
-            return rhythm_for(self.link, self.rate, terms, job.delays, most).part
-        is_long = terms.deadline_ns > BOOKING_NS
-        return self.plan(job, TIGHT).alone.time[0] / terms.deadline_ns if is_long else 0.0
+            rhythm = rhythm_for(self.link, self.rate, terms, job.delays, most)
+            ends = (job.starts or now) + terms.period_ns * terms.periods
+            return demands.of_plan(job, rhythm.plan, rhythm.part, ends)
+        plan = self.plan(job, TIGHT)
+        return demands.of_plan(job, plan, plan.alone.time[0] / terms.deadline_ns, job.due)
 
     def soonest_end_ns(self, now: int) -> float:
         """How soon the first booking, standing order or window ends, or 0 if there is none."""
@@ -240,7 +290,7 @@ class Schedule(ABC):
             return []
         before = self.queue.claims(now)
         with self.bookings.supposing(job, line):
-            return squeezing(self.queue, before, of_reserve, now)
+            return squeezing(self.queue, before, of_reserve, now, job)
 
     def _book(self, job: Job, line: BookingLine, now: int) -> None:
         job.setting = self.link_for(job).highest_setting(job.terms.min_fidelity)
@@ -250,7 +300,9 @@ class Schedule(ABC):
         self._count(job, not job.is_suspended, now)
 
     def _stand(self, job: Job, now: int) -> None:
-        self.standing.add(self.standing.booking(job, self._rhythm(job, now), now))
+        booking = self.standing.booking(job, self._rhythm(job, now), now)
+        self.allow_for_windows(booking, now)
+        self.standing.add(booking)
 
     def remove(self, job: Job, now: int) -> None:
         self.count_gap(now)
@@ -263,6 +315,8 @@ class Schedule(ABC):
             self._share_out(now)
         elif job in self.standing.bookings:
             self.standing.remove(job)
+        if job.window and demands.is_long(job.terms):
+            self._follow_windows(now)
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
         if (entry := self.queue.by_job.get(job)) is None:
@@ -387,7 +441,7 @@ class Schedule(ABC):
         queue, bookings, reserve = self.queue, self.bookings, self.reserve
         part, most = bookings.part, self.standing.free * bookings.speed - reserve
         if self.slices.near:
-            most -= self.calendar.all_unclaimed(self.calendar.claimed(now))
+            most -= self.unused_by_windows(None, now)
         most = max(most, bookings.booked + reserve / 8)
         bookings.share_out(so_far := min(most, part))
         part = bookings.part
@@ -405,7 +459,7 @@ class Schedule(ABC):
             bookings.share_out(more)
             if bookings.part <= part:
                 break
-            if (changes := squeezing(queue, before, of_reserve, now)) is not None:
+            if (changes := squeezing(queue, before, of_reserve, now, None)) is not None:
                 queue.change(changes)
                 break
         else:

@@ -41,15 +41,18 @@ _MOST_SHUT = 0.05
 _MAX_FLOWS = 16_384
 
 
-def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) -> bool:
+def has_place(places: int, new: Job, holders: Iterable[Job], reserve: float) -> bool:
     """Places cannot be divided, so what is `allowed` runs out after a few flows.
 
     Whatever others have, a flow gets an equal part of the reserve, and there are as many flows as
-    places. So the orders stay below three times the `places`.
+    places. So the orders stay below three times the `places`. Windows' orders have as many again,
+    of which each window is sure of its part.
     """
-    taken = Counter([job.flow for job in holders])
-    own = taken.pop(flow, 0)
-    if own + 1 <= allowed(places, taken.total(), reserve):
+    taken = Counter([job.flow for job in holders if bool(job.window) == bool(new.window)])
+    own = taken.pop(new.flow, 0)
+    if own + 1 <= max(
+        allowed(places, taken.total(), reserve), new.window.part * places if new.window else 0
+    ):
         return True
     return len(taken) < places and own < places * reserve * (1 - reserve) / (len(taken) + 1)
 

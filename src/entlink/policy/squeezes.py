@@ -5,6 +5,7 @@ from entlink.policy import starts
 from entlink.policy.duration import Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
 from entlink.policy.interruptions import shares_halves
+from entlink.policy.job import Job
 from entlink.policy.plans import NEWCOMER_WAITS_NS
 from entlink.policy.queue import BEFORE_THE_TURNS, Queue
 from entlink.policy.standing import Booking
@@ -80,17 +81,20 @@ def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> 
 
 
 def squeezing(
-    queue: Queue, before: list[Cumulants], most: float, now: int, *new: Booking
+    queue: Queue, before: list[Cumulants], most: float, now: int, by: Job | None, *new: Booking
 ) -> list[Change] | None:
     """What each job pays for larger claims than `before`, and for `new` standing orders.
 
-    None if one cannot afford it. Bookings may use the part `most` of a job's reserve.
+    None if one cannot afford it. They may use the part `most` of a job's reserve. If they are for a
+    window's job, they first use what was spared for that.
     """
     if not queue.entries:
         return []
     after, rule = queue.claims(now), queue.risk_rule(now)
     plans = [entry.plan for entry in queue.entries]
-    risks = rule, queue.standing.interruptions(plans, now, *new).risk if new else rule
+    turns = queue.standing.interruptions(plans, now, *new) if new else None
+    risks, is_windows = (rule, turns.risk if turns else rule), bool(by and by.window)
+    old_turns = turns and is_windows and queue.standing.interruptions(plans, now)
     queue.ahead(len(queue.entries), now)  # This brings the entries' times up to date.
     changes, ahead = [], queue.ahead(1, now)
     for position, entry in enumerate(queue.entries):
@@ -99,14 +103,20 @@ def squeezing(
             continue
         claims = before[position], after[position]
         ends = plus(ahead, claims[0]), plus(ahead, claims[1])
-        if entry.in_a_gap or entry in queue.timed:
+        limit, kept_ns, keep = entry.expires - now, entry.kept_ns, entry.keep
+        more_ns, spared_ns = ends[1][0] - ends[0][0], entry.job.spared * limit
+        if turns and old_turns:
+            more_ns += turns.within(limit)[0] - old_turns.within(limit)[0]
+        if is_windows and 0 < more_ns <= min(spared_ns, entry.reserve_ns(now)):
+            added = None
+        elif entry.in_a_gap or entry in queue.timed:
             added = _added_beside_starts(queue, position, claims, risks, now, *new)
         else:
             added = added_risk(entry, ends, risks, now)
-        kept_ns, keep = entry.kept_ns, entry.keep
         if added is None:
-            kept_ns, more_ns = entry.reserve_ns(now), ends[1][0] - ends[0][0]
-            if not 0 < more_ns <= most * (kept_ns - entry.job.spared * (entry.expires - now)):
+            kept_ns = entry.reserve_ns(now)
+            spared_ns = min(spared_ns, kept_ns)
+            if not 0 < more_ns <= most * (kept_ns - spared_ns) + spared_ns * is_windows:
                 return None
             kept_ns, keep = kept_ns - more_ns, keep * (1 - more_ns / kept_ns)
         changes.append(Change(entry, entry.work, entry.time, added or 0.0, kept_ns, keep))

@@ -23,7 +23,7 @@ from entlink.policy.interruptions import (
     waste,
 )
 from entlink.policy.job import Job
-from entlink.policy.periods import LEEWAY, Rhythm, follow
+from entlink.policy.periods import LEEWAY, Rhythm, cost_of_windows, follow
 from entlink.policy.plans import Plan
 from entlink.policy.service import Holds
 
@@ -59,6 +59,8 @@ class Booking:
     lent: float = 0.0
     lent_until: int = 0
     """Newcomers that go before the order's turns may cost it `lent` periods until this time."""
+    windows: tuple[float, float] = 0.0, 0.0
+    """The part and the qubits of the windows whose orders it must allow for."""
 
     @property
     def part(self) -> float:
@@ -78,6 +80,23 @@ class Booking:
     def promised(self) -> float:
         """The most that the order's risk may be."""
         return (1 - self.job.share) / (1 + LEEWAY)
+
+    @property
+    def spared(self) -> float:
+        """The part of its periods that only windows' orders may cost the order."""
+        cost = cost_of_windows(self.rhythm, *self.windows)
+        return cost and min(cost, max(1 - self.job.share - self.risk, 0))
+
+    def spared_for(self, job: Job, for_ns: float) -> float:
+        """The periods that the job's window has paid for, if it is in the way for so long."""
+        if job.window in (None, self.job.window):
+            return 0.0
+        return self.spared * max(for_ns / self.rhythm.period_ns, 1)
+
+    def can_spare(self, part: float, qubits: float) -> bool:
+        """Whether the order would keep its share beside windows of that size."""
+        cost = cost_of_windows(self.rhythm, part, qubits)
+        return cost <= max(1 - self.job.share - self.risk, self.risk * LEEWAY)
 
     def take_figures(self, placed: "Booking") -> None:
         self.shared, self.others_hold = placed.shared, placed.others_hold
@@ -159,7 +178,7 @@ class Booking:
     def credit(self, for_ns: float, keep: float, now: int) -> float:
         """The periods that such long holds may cost the order, less the part `keep`."""
         periods, period_ns = self.cadence.periods, self.cadence.period_ns
-        slack = max(1 - self.job.share - self.risk, self.risk * LEEWAY)
+        slack = max(1 - self.job.share - self.risk - self.spared, self.risk * LEEWAY)
         most = min(slack * periods / 2, _MOST_CREDIT)
         rate = (slack - most / periods) / period_ns
         self.spent, self.spent_at = max(self.spent - rate * (now - self.spent_at), 0), now
@@ -251,7 +270,7 @@ class Trial:
 
     def __init__(self, standing: Standing, new: Booking) -> None:
         self.new = new
-        self.others = {copy(b): max(b.risk, b.promised) + 1e-6 for b in standing.bookings.values()}
+        self.others = {copy(b): _most_risk(b, new.job) + 1e-6 for b in standing.bookings.values()}
         """A copy of each standing order, with the most that its risk may be."""
         self.steps = place([new, *self.others])
         self._beside = standing, standing.additions
@@ -259,6 +278,12 @@ class Trial:
     def holds_for(self, standing: Standing, new: Booking) -> bool:
         """Whether the trial is still valid. An order that has ended only makes it more cautious."""
         return self._beside == (standing, standing.additions) and self.new.rhythm == new.rhythm
+
+
+def _most_risk(booking: Booking, new: Job) -> float:
+    if spared := booking.spared_for(new, 0):
+        return max(booking.risk + spared, booking.promised)
+    return max(booking.risk, booking.promised - booking.spared)
 
 
 def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterator[Booking]:

@@ -11,7 +11,7 @@ import math
 from bisect import bisect
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from functools import lru_cache, partial
+from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -30,14 +30,14 @@ from entlink.model.orders import (
 from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
-from entlink.policy import explanations, starts
+from entlink.policy import demands, explanations, starts
 from entlink.policy.calendar import most_for_standing
 from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.job import Job
 from entlink.policy.margins import BARE, MOST_CONFIDENT, TIGHT
-from entlink.policy.periods import best_share, most_for, promise, rhythm_for
+from entlink.policy.periods import best_share, cost_of_windows, most_for, promise, rhythm_for
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan, plan_for
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
@@ -79,7 +79,7 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
 
 def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     terms, queue, standing = job.terms, schedule.queue, schedule.standing
-    if not has_place(PLACES, job.flow, standing.bookings, schedule.reserve):
+    if not has_place(PLACES, job, standing.bookings, schedule.reserve):
         ends_in = min([each.cadence.ends - now for each in standing.bookings.values()], default=0)
         retry_ms = float(math.ceil(max(ends_in / MS, _RETRY_MS)))
         return StandingRuling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))
@@ -110,7 +110,13 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         return refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
     part = new.part + sum(staying) - standing.part
-    if part > most + 1e-6 or not schedule.calendar.has_time(job, part, new.cadence.ends, now):
+    demand, calendar = demands.of_turns(new, part), schedule.calendar
+    is_within = part <= most + 1e-6 and calendar.has_time(demand, now)
+    if not (is_within and calendar.has_qubits(demand, schedule.reserve, now)):
+        return refuse(schedule, job, share, Cause.RESERVE, now)
+    schedule.allow_for_windows(new, now)
+    risk = new.risk + cost_of_windows(rhythm, *new.windows)
+    if (share := promise(risk, terms)) < terms.confidence:
         return refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
@@ -119,7 +125,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
             for_ns = entry.time[0] / max(standing.free - new.part, 0.01)
             new.spent += new.cost([], entry.fullest, for_ns, math.inf, now)
     if new.spent:
-        share = promise(new.risk + new.spent / new.cadence.periods, terms)
+        share = promise(risk + new.spent / new.cadence.periods, terms)
         if share < terms.confidence:
             return refuse(schedule, job, share, Cause.QUBITS, now)
 
@@ -129,17 +135,19 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         new.cadence = replace(soonest, starts=soonest.starts + wait_ms * MS)
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break
-        if (changes := squeezing(queue, queue.claims(now), 0.0, now, new)) is not None:
+        if (changes := squeezing(queue, queue.claims(now), 0.0, now, job, new)) is not None:
             return StandingRuling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
     return refuse(schedule, job, share, cause, now)
 
 
 def leaving_periods(ruling: StandingRuling, job: Job, flows: Iterable[Flow]) -> StandingRuling:
-    """The ruling with a smaller share, if other flows' sets may have to go before the turns."""
+    """The ruling with a smaller share, if others' sets may have to go before the turns."""
     sets = (f for f in flows if f.plan.is_set and f.plan.pairs > 1 and not f.job.terms.periods)
     others = (flow for flow in sets if flow.job.flow != job.flow)
-    if ruling.booking and any(_may_go_first(flow.job, flow.plan) for flow in others):
+    if (new := ruling.booking) and (
+        any(new.windows) or any(_may_go_first(flow.job, flow.plan) for flow in others)
+    ):
         share = max(ruling.quote.chance - _LEFT_TO_SETS, job.terms.confidence)
         return ruling._replace(quote=Quote(share))
     return ruling
@@ -174,6 +182,7 @@ def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None
             (more - less) * booking.cost_of_waiting(holds, ns + wasted_ns, leaves, sleep_ns, now)
             for (more, less), ns in zip(pairwise(_RISKS), times, strict=True)
         )
+        costs[booking] = max(costs[booking] - booking.spared_for(job, for_ns), 0)
         if costs[booking] > max(booking.credit(for_ns, 0, now), booking.earned - booking.lent):
             return None
     return Judgement(chance, None, entry, changes, costs=list(costs.items()))
@@ -200,7 +209,10 @@ def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
         parts = [n / 64 for n in range(math.floor(schedule.room_for(job, now) * 64), 0, -1)]
-        has_time = partial(schedule.calendar.has_time, job, ends=now + for_ns, now=now)
+
+        def has_time(part: float) -> bool:
+            return schedule.calendar.has_time(demands.Demand(job, part, now + for_ns), now)
+
         most = [*parts, 0.0][bisect(parts, False, key=has_time)]
         job.search = _search(schedule.link, schedule.rate, terms, job.delays, most)
     most = most_for_standing(for_ns, schedule.reserve)

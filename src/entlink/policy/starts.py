@@ -7,7 +7,7 @@ includes that sleep, which lets the queue add up times as it does for other entr
 
 import math
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 
 from entlink.model.cadence import Cadence
 from entlink.model.orders import MAX_START_MS, Terms
@@ -17,15 +17,13 @@ from entlink.model.time import MS
 from entlink.policy.bookings import SOON_NS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
 from entlink.policy.entries import Entry, Risk
-from entlink.policy.interruptions import waste_to_measuring
+from entlink.policy.held import HeldQubits
+from entlink.policy.interruptions import Interruptions, waste_to_measuring
 from entlink.policy.job import Job
 from entlink.policy.margins import HandOver
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
-from entlink.policy.standing import Booking
-
-if TYPE_CHECKING:
-    from entlink.policy.queue import Queue
+from entlink.policy.standing import Booking, Standing
 
 _STRATA = (0.85, 0.3), (0.55, 0.3), (0.3, 0.2), (0.13, 0.12), (0.045, 0.06), (0.007, 0.02)
 """Six points stand for a random time. Each has the chance of a longer time, and its own weight."""
@@ -35,6 +33,22 @@ _MOST_SPARE = 0.025
 _GAPS_TRIED = 3
 _FORGIVENESS = 3
 """A cancelled leg's charge grows with the part of its sleep that was over, raised to this power."""
+
+
+class Queue(Protocol):
+    """What a timed set needs to know of the queue, which in turn asks this module about it."""
+
+    entries: list[Entry]
+    by_job: dict[Job, Entry]
+    held: HeldQubits
+    standing: Standing
+
+    def holds(self, start: float) -> Holds: ...
+    def position_of(self, rank: int) -> int: ...
+    def ahead(self, position: int, now: int) -> Cumulants: ...
+    def claim_on(self, entry: Entry, now: int) -> Cumulants: ...
+    def granted_at(self, entry: Entry, now: int) -> int: ...
+    def turns_at(self, entry: Entry, at: int, *new: Booking) -> Interruptions | None: ...
 
 
 class Gap(NamedTuple):
@@ -103,7 +117,7 @@ def sleep_ns(entry: Entry, now: int) -> int:
     return 0 if entry.job.starts is None else max(_wakes(entry) - now, 0)
 
 
-def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
+def forecast(queue: Queue, job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
     """As `Queue.forecast`, for a timed set.
 
     A leg often completes near its end. Quick hand-overs then gain as much as slow ones lose, so it
@@ -134,7 +148,7 @@ def retime(entries: Sequence[Entry], now: int) -> None:
             entry.time = _time(entry, entries[:position], now)
 
 
-def cost_of_passing(queue: "Queue", new: Entry, behind: int, now: int) -> float | None:
+def cost_of_passing(queue: Queue, new: Entry, behind: int, now: int) -> float | None:
     """The risk that `new` adds to the timed set at `behind`. None if that cannot afford it."""
     entries, position = queue.entries, queue.position_of(new.rank)
     entry, passed = entries[behind], entries[position:behind]
@@ -145,7 +159,7 @@ def cost_of_passing(queue: "Queue", new: Entry, behind: int, now: int) -> float 
 
 
 def best_gap(
-    queue: "Queue", plan: Plan, position: int, own: Cumulants, limit: int, now: int, rule: Risk
+    queue: Queue, plan: Plan, position: int, own: Cumulants, limit: int, now: int, rule: Risk
 ) -> Gap:
     """A job's best chance while the timed sets in front of it sleep.
 
@@ -176,7 +190,7 @@ def is_divisible(plan: Plan) -> bool:
 
 
 def cost_in_a_gap(
-    queue: "Queue", new: Entry, behind: int, claim: Cumulants, risks: tuple[Risk, Risk], now: int
+    queue: Queue, new: Entry, behind: int, claim: Cumulants, risks: tuple[Risk, Risk], now: int
 ) -> float | None:
     """As `cost_of_passing`, for a job in a gap. Only a divisible one can afford anything."""
     entry = queue.entries[behind]
@@ -187,7 +201,7 @@ def cost_in_a_gap(
     return max(after - before, 0) if after - before <= entry.allowance else None
 
 
-def risk_in_its_gap(queue: "Queue", position: int, claim: Cumulants, now: int, rule: Risk) -> float:
+def risk_in_its_gap(queue: Queue, position: int, claim: Cumulants, now: int, rule: Risk) -> float:
     """The risk of a queued job that is in a gap, if others `claim` so much of that."""
     entry = queue.entries[position]
     own = plus(plus(entry.time, claim), (entry.plan.arming_ns + entry.reserve_ns(now), 0, 0))
@@ -206,7 +220,7 @@ def _slowed_ns(plan: Plan, holds: Holds) -> float:
     return sum([for_ns * count for for_ns, count in holds]) / plan.source.qubits
 
 
-def is_spoilt_by(queue: "Queue", entry: Entry, plan: Plan, starts: int | None) -> bool:
+def is_spoilt_by(queue: Queue, entry: Entry, plan: Plan, starts: int | None) -> bool:
     """Whether the qubits that a job behind takes while this set sleeps would cost the set much.
 
     Long holds that are harmless one by one can together leave the set too few qubits.
@@ -290,7 +304,7 @@ def _time(entry: Entry, in_front: Sequence[Entry], now: int) -> Cumulants:
     return mean, variance, third
 
 
-def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now: int) -> Holds:
+def _holds(queue: Queue, in_front: Sequence[Entry], group: str, at: float, now: int) -> Holds:
     """The qubits that are held at that time, if the earlier rounds of this `group` have failed."""
     holds, ends = queue.holds(at), float(now)
     for each in in_front:
@@ -304,7 +318,7 @@ def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now
     return holds
 
 
-def _long_holds(queue: "Queue", entry: Entry) -> Holds:
+def _long_holds(queue: Queue, entry: Entry) -> Holds:
     """Those that a timed set may meet at its start, other than of its own group."""
     start, group = _start(entry.job), entry.job.group or None
     behind = queue.entries[queue.entries.index(entry) + 1 :]
@@ -330,7 +344,7 @@ def _late(plan: Plan, work: Work, limit: float) -> float:
 
 
 def _left_at_waking(
-    queue: "Queue", entry: Entry, in_front: Sequence[Entry], claim: Cumulants, now: int
+    queue: Queue, entry: Entry, in_front: Sequence[Entry], claim: Cumulants, now: int
 ) -> Cumulants:
     """Instalments that go before the set are queued well ahead, and are served while it sleeps."""
     served_from = max(now + _sum(in_front)[0], entry.rank - SOON_NS)
@@ -341,7 +355,7 @@ def _left_at_waking(
 
 
 def risk_after(
-    queue: "Queue",
+    queue: Queue,
     entry: Entry,
     in_front: Sequence[Entry],
     behind: int,

@@ -6,22 +6,18 @@ while they would be over in time anyway, so a window that is not used costs them
 """
 
 from bisect import bisect
-from collections import defaultdict
 from dataclasses import dataclass, field
 from operator import attrgetter
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 from entlink.model.allowance import Meter
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.timeline import Claim, Timeline
 
-if TYPE_CHECKING:
-    from entlink.policy.shares import Flow
-
 _AHEAD_NS = SECOND
 """Short orders allow for a window so long before its start, and for deadlines of this length."""
 _REMEMBERED_NS = 900 * SECOND
-_STARTS = attrgetter("starts")
+_STARTS, _SIZE = attrgetter("starts"), attrgetter("part", "qubits")
 Resource = Literal["part", "qubits"]
 
 
@@ -35,8 +31,6 @@ class Slice:
     part: float
     qubits: float
     meter: Meter = field(default_factory=Meter)
-    account: "Flow | None" = None
-    """Its orders count as a flow of their own, which is always within its share."""
     tightest_ns: int = _AHEAD_NS
     tight_until: int = 0
     """It has had an order with a deadline of `tightest_ns`, and expects more until then."""
@@ -53,11 +47,13 @@ class Slice:
 class Slices:
     """The policy reads no clock. The lead calls `set_clock` before each step of planning.
 
-    A question about all windows costs about as much as one about a few, except for `claims`.
+    A question about all windows costs about as much as one about a few.
     """
 
     def __init__(self) -> None:
-        self.all: dict[Slice, None] = {}
+        self.all: dict[Slice, tuple[float, float]] = {}
+        """Each with the part and the qubits that the `timelines` have of it."""
+        self.timelines: dict[Resource, Timeline] = {"part": Timeline(), "qubits": Timeline()}
         self.near: dict[Slice, None] = {}
         """Those that are open or about to be."""
         self.near_part = 0.0
@@ -67,15 +63,20 @@ class Slices:
         self._tight: set[Slice] = set()  # Those near ones that have had tight orders.
         self._first_end = 0
         self._since = self._until = 0  # Between these times, none comes near or ends.
-        self._timelines: dict[Resource, tuple[Timeline, dict[str, Timeline]]] = {}
 
     def set(self, slices: list[Slice]) -> None:
-        self.all, self._timelines = dict.fromkeys(sorted(slices, key=_STARTS)), {}
+        slices, old = sorted(slices, key=_STARTS), self.all
+        self.all = new = dict(zip(slices, map(_SIZE, slices), strict=True))
+        for sign, changed in (-1, old.items() - new.items()), (1, new.items() - old.items()):
+            for each, size in changed:
+                for timeline, amount in zip(self.timelines.values(), size, strict=True):
+                    timeline.add(Claim(each.flow, amount, each.ends, each.starts), sign)
         self._sort_out()
 
     def set_clock(self, wall_ns: int, now: int) -> None:
         """Only a start, an end or a jump costs a search."""
         self.wall_ns, self.lag_ns = wall_ns, now - wall_ns
+        self.timelines["part"].lag_ns = self.timelines["qubits"].lag_ns = self.lag_ns
         if not self._since <= wall_ns < self._until:
             self._sort_out()
 
@@ -94,26 +95,19 @@ class Slices:
         lag_ns = self.lag_ns
         return Claim(window.flow, getattr(window, of), window.ends + lag_ns, window.starts + lag_ns)
 
-    def claims(self, of: Resource, until: int, but: Slice | None = None) -> list[Claim]:
-        """Those of the windows from now until that time on the link's clock."""
-        some = self._coming[: bisect(self._coming, until - self.lag_ns, key=_STARTS)]
-        return [self.claim(of, each) for each in some if each is not but]
+    def without(self, of: Resource, window: Slice | None) -> list[Claim]:
+        """The claims that take this window out of the `timelines`."""
+        if window is None or window not in self.all:
+            return []
+        claim = self.claim(of, window)
+        return [claim._replace(amount=-claim.amount)]
 
-    def any_before(self, until: int) -> bool:
-        return bool(self._coming) and self._coming[0].starts < until - self.lag_ns
+    def any_near_but(self, own: Slice | None) -> bool:
+        return len(self.near) > (own in self.near)
 
-    def peak(self, of: Resource, flow: str, since: int, until: int) -> tuple[float, float]:
-        """What the flow's windows and the others have when they have most together."""
-        if of not in self._timelines:
-            claims = [Claim(s.flow, getattr(s, of), s.ends, s.starts) for s in self.all]
-            by_flow = defaultdict[str, list[Claim]](list)
-            for claim in claims:
-                by_flow[claim.flow].append(claim)
-            self._timelines[of] = Timeline(claims), {f: Timeline(c) for f, c in by_flow.items()}
-        together, of_flows = self._timelines[of]
-        total, at = together.highest(since - self.lag_ns, until - self.lag_ns)
-        own = of_flows[flow].at(at) if flow in of_flows else 0.0
-        return own, total - own
+    def end_of(self, window: Slice) -> int:
+        """On the link's clock."""
+        return window.ends + self.lag_ns
 
     def ends_in_ns(self) -> list[int]:
         """How soon the first open window ends, or else the next, if there is any."""

@@ -17,6 +17,7 @@ from entlink.model.refusals import refusal
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import MAX_AHEAD_MS, MAX_WINDOWS, Window
 from entlink.policy import explanations
+from entlink.policy.calendar import most_held
 from entlink.policy.job import Job
 from entlink.policy.schedule import Schedule
 from entlink.policy.windows import Slice
@@ -24,6 +25,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import WantWindow, WindowRefused
 from entlink.wire.records import Ticket, WindowsChanged
 
+_SLIGHT = 1e-6
 _PAIRS_TO_RECOVER = 1000
 """A station may need several hundred pairs to see that its link is bright again."""
 
@@ -67,9 +69,9 @@ class LeadWindows:
             self._guard.run("a change of windows", now, self._policy.set_windows, *calendar)
 
     def beyond_the_hardware(self, now: int) -> dict[Window, Reason]:
-        """The windows that a new calibration cannot honour."""
+        """The windows that a new calibration cannot honour beside the reserve."""
         self._guard.read_clock(now)
-        return _beyond(self._begun_by(NEVER), self._policy.calibrated)
+        return _beyond(self._begun_by(NEVER), self._policy.calibrated, self._policy.reserve)
 
     def keep_house(self, now: int) -> dict[Window, Reason]:
         """The open windows for which the link has long been seen to be dark, or too dim."""
@@ -80,7 +82,7 @@ class LeadWindows:
             return {}
         link, rate = self._policy.calibrated, 0 if findings.stays_dark else findings.health.rate
         open = self._begun_by(self._guard.read_clock(now)) if rate < 1 else []
-        unmet = _beyond(open, replace(link, attempt_hz=link.attempt_hz * rate)) if open else {}
+        unmet = _beyond(open, replace(link, attempt_hz=link.attempt_hz * rate), 0) if open else {}
         self.unmet_ns = {w: self.unmet_ns.get(w, 0) + HOUSEKEEPING_NS for w in unmet}
         why = Reason.LINK_DARK if findings.stays_dark else Reason.HOPELESS
         return {w: why for w, ns in self.unmet_ns.items() if ns > _patience_ns(w, link)}
@@ -120,9 +122,10 @@ class LeadWindows:
         # Windows that are over are not judged, but a wrong clock can return to their time.
         ends = (each.end_ms for each in end.book.windows.values() if not each.ended)
         taken_ms = max((ms for ms in ends if window.start_ms < ms <= wall_ms), default=0)
-        window = replace(window, granted_ms=taken_ms)
+        percent = int(100 * self._policy.reserve)
+        window = replace(window, granted_ms=taken_ms, reserve_percent=percent)
         new = _slice(window, link := self._policy.calibrated)
-        if reason := _dead_end(link, new.part, new.qubits):
+        if reason := _dead_end(link, new.part, new.qubits, 0):
             return WindowRefused(wish.number, refusal(reason))
         judge = self._policy.calendar.judge_window
         ruling = self._guard.run(window.name, now, judge, new, wish.limits, link_now)
@@ -167,15 +170,19 @@ def _slice(window: Window, link: Calibration) -> Slice:
     return Slice(flow_of(window.name), window.holds_from_ms * MS, window.end_ms * MS, part, qubits)
 
 
-def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
-    """Those that such a link cannot honour. Of those that clash, the newest go."""
+def _beyond(windows: list[Window], link: Calibration, reserve: float) -> dict[Window, Reason]:
+    """Those that such a link cannot honour. Of those that clash, the newest go.
+
+    None need leave more of the `reserve` than it did when it was reserved.
+    """
     ending, open, part, qubits = dict[Window, Reason](), dict[int, Slice](), 0.0, 0.0
     by_end: list[tuple[int, int]] = []
     by_age: list[tuple[int, int]] = []
     windows = sorted(windows, key=lambda window: window.holds_from_ms)
+    reserves = [min(each.reserve_percent / 100, reserve) for each in windows]
     for number, window in enumerate(windows):
         new = _slice(window, link)
-        if reason := _dead_end(link, new.part, new.qubits):
+        if reason := _dead_end(link, new.part, new.qubits, reserves[number]):
             ending[window] = reason
             continue
         while by_end and by_end[0][0] <= window.holds_from_ms:
@@ -184,10 +191,13 @@ def _beyond(windows: list[Window], link: Calibration) -> dict[Window, Reason]:
         open[number], part, qubits = new, part + new.part, qubits + new.qubits
         heappush(by_end, (window.end_ms, number))
         heappush(by_age, (-window.opened, number))
-        while reason := _dead_end(link, part, qubits):
-            if gone := open.pop(newest := heappop(by_age)[1], None):
-                ending[windows[newest]] = reason
+        while by_age:
+            if (newest := by_age[0][1]) in open:
+                if not (reason := _dead_end(link, part, qubits, reserves[newest])):
+                    break
+                ending[windows[newest]], gone = reason, open.pop(newest)
                 part, qubits = part - gone.part, qubits - gone.qubits
+            heappop(by_age)
     return ending
 
 
@@ -197,7 +207,7 @@ def _patience_ns(window: Window, link: Calibration) -> float:
     return max(spell_ns, _PAIRS_TO_RECOVER / (link.emitters * link.emitter_rate) * SECOND)
 
 
-def _dead_end(link: Calibration, part: float, qubits: float) -> Reason | None:
-    if part > 1 + 1e-9:
-        return Reason.HOPELESS
-    return Reason.TOO_FEW_QUBITS if qubits > link.qubits + 1e-9 else None
+def _dead_end(link: Calibration, part: float, qubits: float, reserve: float) -> Reason | None:
+    if qubits > most_held(link.qubits, reserve) + _SLIGHT and part <= 1 + _SLIGHT:
+        return Reason.TOO_FEW_QUBITS
+    return Reason.HOPELESS if part > 1 - reserve + _SLIGHT else None

@@ -1,12 +1,13 @@
-"""Windows that others get into, or that keep their owners out. Each is a known issue."""
+"""No kind of order takes a window's part, and the window's own orders count only once."""
 
+import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cost import cost_of
 from entlink.model.orders import Terms
 from tests.support.answers import answered, ending, lasting, refusal, started
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key
-from tests.support.windows import HOUR_S, Desk
+from tests.support.windows import DAY_S, HOUR_S, Desk
 from tests.virtual.test_limits import limit
 
 QUICK = lasting(1e-3)
@@ -29,10 +30,10 @@ def refusals_in_the_window(cluster, terms, count, every_s):
     return [each for each in found if each]
 
 
-# Others take a window's part
+# Others leave a window its part
 
 
-@fails_if("takes_all", "a standing order's holds make no claim on qubits")
+@pytest.mark.parametrize("takes_all", [False, True])
 def test_a_standing_order_holds_no_qubits_of_a_window(takes_all):
     cluster = started(QUICK)
     reserve(cluster, pairs_per_s=400)
@@ -40,7 +41,7 @@ def test_a_standing_order_holds_no_qubits_of_a_window(takes_all):
     assert refusals_in_the_window(cluster, held(8, 5, 200), 24, 0.25) == []
 
 
-@fails_if("is_large", "a standing order is planned on all of the qubits")
+@pytest.mark.parametrize("is_large", [False, True])
 def test_a_standing_order_lets_a_window_hold_its_qubits(is_large):
     cluster = started(QUICK)
     reserve(cluster, pairs_per_s=400)
@@ -49,7 +50,7 @@ def test_a_standing_order_lets_a_window_hold_its_qubits(is_large):
     assert refusals_in_the_window(cluster, held(8, 1500), 3, 2.2) == []
 
 
-@fails_if("others_stand", "a standing order is promised its share as if no window were open")
+@pytest.mark.parametrize("others_stand", [False, True])
 def test_standing_orders_leave_room_for_that_of_a_window(others_stand):
     cluster = started()
     reserve(cluster)
@@ -60,7 +61,7 @@ def test_standing_orders_leave_room_for_that_of_a_window(others_stand):
     assert refusals_in_the_window(cluster, Terms.standing(4, 0.8, 200, 10), 3, 2.3) == []
 
 
-@fails_if("is_queued", "a long order cannot use the time that the queue has spared for its window")
+@pytest.mark.parametrize("is_queued", [False, True])
 def test_a_queued_order_leaves_room_for_a_windows_long_order(is_queued):
     cluster = started()
     reserve(cluster)
@@ -70,7 +71,7 @@ def test_a_queued_order_leaves_room_for_a_windows_long_order(is_queued):
     assert refusal(cluster, key(1800, 30_000), window="w") is None
 
 
-@fails_if("is_in_a_window", "a hold is checked against its window only as it begins")
+@pytest.mark.parametrize("is_in_a_window", [False, True])
 def test_a_hold_takes_no_qubits_of_the_next_window(is_in_a_window):
     cluster = started(QUICK)
     reserve(cluster, "flood", pairs_per_s=400, qubits=12, until_s=3)
@@ -80,7 +81,7 @@ def test_a_hold_takes_no_qubits_of_the_next_window(is_in_a_window):
     assert refusals_in_the_window(cluster, held(12, 5), 4, 0.5) == []
 
 
-@fails_if("is_crowded", "a window has no places of its own in the queue")
+@pytest.mark.parametrize("is_crowded", [False, True])
 def test_a_crowd_leaves_a_window_a_place_in_the_queue(is_crowded):
     meters = [f"meter{n}" for n in range(130 if is_crowded else 4)]
     cluster = started(apps=["app", *meters])
@@ -90,7 +91,7 @@ def test_a_crowd_leaves_a_window_a_place_in_the_queue(is_crowded):
     assert refusal(cluster, key(5000, 600_000), window="w") is None
 
 
-@fails_if("asks_for_the_rest", "the sum of the windows' qubits is rounded down")
+@pytest.mark.parametrize("asks_for_the_rest", [False, True])
 def test_windows_leave_a_newcomer_a_qubit(asks_for_the_rest):
     cluster = started(lasting(1e-2, qubits=4, emitters=1))
     for app, qubits in ("app", 2), ("flood", 1 + asks_for_the_rest):
@@ -100,7 +101,7 @@ def test_windows_leave_a_newcomer_a_qubit(asks_for_the_rest):
     assert ending(cluster, ONE_PAIR, "key") == "fulfilled"
 
 
-@fails_if("is_much_slower", "a window is ended only if it needs more than the whole link")
+@pytest.mark.parametrize("is_much_slower", [False, True])
 def test_a_window_leaves_the_reserve_after_a_recalibration(is_much_slower):
     cluster = started()
     reserve(cluster, pairs_per_s=120)
@@ -109,10 +110,10 @@ def test_a_window_leaves_the_reserve_after_a_recalibration(is_much_slower):
     assert refusal(cluster, key(123, 10_000), "key") is None
 
 
-# A window's orders count twice
+# A window's orders count once
 
 
-@fails_if("is_past_its_end", "an order fits a window only if its deadline does")
+@pytest.mark.parametrize("is_past_its_end", [False, True])
 def test_an_order_fits_a_window_in_which_its_work_ends(is_past_its_end):
     cluster = started()
     reserve(cluster, pairs_per_s=100)
@@ -120,7 +121,7 @@ def test_an_order_fits_a_window_in_which_its_work_ends(is_past_its_end):
     assert refusal(cluster, key(240_000, deadline_ms), window="w") is None
 
 
-@fails_if("is_its_own", "an application's other windows count as qubits that it holds")
+@pytest.mark.parametrize("is_its_own", [False, True])
 def test_a_second_window_keeps_no_hold_out_of_the_first(is_its_own):
     cluster = started(QUICK)
     reserve(cluster)
@@ -128,7 +129,7 @@ def test_a_second_window_keeps_no_hold_out_of_the_first(is_its_own):
     assert refusal(cluster, held(8, 2000), window="w") is None
 
 
-@fails_if("has_a_limit", "the order is added to the claim of its own window")
+@pytest.mark.parametrize("has_a_limit", [False, True])
 def test_a_limit_on_durations_keeps_no_order_out_of_a_large_window(has_a_limit):
     cluster = started()
     if has_a_limit:
@@ -137,7 +138,7 @@ def test_a_limit_on_durations_keeps_no_order_out_of_a_large_window(has_a_limit):
     assert refusal(cluster, key(60_000, 600_000), window="w") is None
 
 
-@fails_if("is_in_use", "a hold in a window is added to the window's own qubits")
+@pytest.mark.parametrize("is_in_use", [False, True])
 def test_a_windows_holds_keep_no_other_window_out(is_in_use):
     cluster = started(lasting(1e-2, qubits=12, emitters=1, decay_ms=1e6))
     reserve(cluster, pairs_per_s=20, qubits=4)
@@ -146,7 +147,7 @@ def test_a_windows_holds_keep_no_other_window_out(is_in_use):
     assert Desk(cluster, app="key").reserve(pairs_per_s=20, qubits=3).refusal is None
 
 
-@fails_if("has_reserved", "a leg's hold is added to that of its window")
+@pytest.mark.parametrize("has_reserved", [False, True])
 def test_reserving_keeps_no_group_off_idle_links(has_reserved):
     peers = "b", "c", "d"
     cluster = started(*(replace(lasting(decay_ms=517, fidelity=0.98), b=peer) for peer in peers))
@@ -158,3 +159,56 @@ def test_reserving_keeps_no_group_off_idle_links(has_reserved):
     group = cluster.app("a").group(peers, terms, window="w" * has_reserved)
     cluster.run_until(lambda: group.result is not None)
     assert getattr(group.result, "cause", None) is None
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_window_still_counts_its_standing_order_after_a_restart(restarts):
+    cluster = started()
+    limit(cluster, "a", max_share=0.35)
+    assert Desk(cluster).reserve(pairs_per_s=69.9, qubits=7, until_s=61).windows
+    assert refusal(cluster, Terms.standing(8, 0.8, 200, 280), window="w") is None
+    cluster.run(6)
+    if restarts:
+        cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(3)
+    assert refusal(cluster, Terms.standing(8, 0.8, 200, 100), window="w")
+
+
+@pytest.mark.parametrize("is_near", [False, True])
+def test_a_slow_idle_link_admits_one_pair(is_near):
+    cluster = started(lasting(2e-7, qubits=1, fidelity=0.7))  # One pair takes 50 s.
+    terms = Terms("keep", 1, 0.6, 75_000 if is_near else 400_000, confidence=0.2)
+    assert refusal(cluster, terms) is None
+
+
+# Costs
+
+
+def with_windows(count):
+    cluster = started()
+    desk = Desk(cluster, app="key")
+    for number in range(count):
+        from_s = HOUR_S + 240 * number
+        assert desk.reserve(f"w{number}", 100, 0, from_s, from_s + 180).windows
+    return cluster
+
+
+def bytecodes(cluster, work):
+    return cost_of(cluster, work).bytecodes
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_refused_window_costs_little_more_with_a_full_calendar(is_full):
+    def cost(cluster):
+        desk = Desk(cluster, "b")
+        return bytecodes(cluster, lambda: desk.reserve("w", 100, 0, HOUR_S, 2 * HOUR_S))
+
+    assert cost(with_windows(300 if is_full else 12)) < 3 * cost(with_windows(10))
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_refused_long_order_costs_little_more_with_a_full_calendar(is_full):
+    def cost(cluster):
+        return bytecodes(cluster, lambda: refusal(cluster, key(100 * DAY_S, 1000 * DAY_S)))
+
+    assert cost(with_windows(300 if is_full else 12)) < 3 * cost(with_windows(10))
