@@ -1148,6 +1148,8 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A qlink request ended seconds after its `max_time`](qlink-waits-past-its-max-time.md)
 - [qlink had requests admitted that nearly all expired](qlink-asks-for-less-than-it-needs.md)
 - [Too many `put`s at once jammed a qlink adapter](qlink-puts-at-once-jam-the-adapter.md)
+- [qlink expired lost pairs twice, and so ended a success with an error](qlink-expires-lost-pairs-twice.md)
+- [A dead qlink requester kept its receiver waiting for a week](qlink-dead-requester.md)
 
 ## Groups
 

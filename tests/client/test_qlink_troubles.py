@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import signal
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -15,7 +17,7 @@ from entlink.client.qlink import QlinkAdapter, ResUnconfirmed
 from entlink.client.qlink_margins import Margins
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.time import MS, SECOND
-from tests.client.test_qlink import COMMON, NODES, flatten
+from tests.client.test_qlink import COMMON, NODES, exchange, flatten, with_adapters
 from tests.support.scripted_node import OWN, PREFIX, lost_run, seqs
 
 FROM_STORED = qlink.ReqMeasureDirectly(**COMMON, random_basis_remote=qlink.RandomBasis.XZ)
@@ -34,6 +36,9 @@ class StandIn:
     async def create(self, peer, receiver, terms, **_):
         self.terms = terms
         return self
+
+    async def open_orders(self, peer):
+        return []
 
     async def measure(self, block, bases):
         self.now += self.takes_ms * MS
@@ -142,6 +147,60 @@ def test_a_fulfilled_request_expires_its_void_pairs_and_ends_with_a_pair(
         else:
             given.append(each.sequence_number)
     assert expired == given[1:3] and isinstance(responses[-1], qlink.ResMeasureDirectly)
+
+
+def test_a_late_void_of_pairs_that_this_end_has_lost_too_ends_no_request(monkeypatch):
+    lost = [replace(measured(n, 2), lost=True) for n in (2, 4)]
+    client = StandIn(*((block, ()) for block in (measured(0, 2), *lost, measured(6, 2))))
+    late = iter([()] * 4 + [(lost_run(2, 4),)])
+    client.take_void = lambda forget=False: next(late)
+    responses = client.responses(qlink.ReqMeasureDirectly(**COMMON, number=4), monkeypatch)
+    assert [isinstance(each, qlink.ResError) for each in responses] == [0, 0, 1, 1, 0, 0]
+
+
+REQUESTER = """
+import asyncio, sys, entlink, qlink_interface as qlink
+from entlink.client.qlink import QlinkAdapter
+
+async def main():
+    async with entlink.AsyncClient(sys.argv[1]) as client:
+        request = qlink.ReqMeasureDirectly(2, 0.9, purpose_id=7, number=500_000)
+        async for responses in QlinkAdapter(client, {1: "a", 2: "b"}).create(request):
+            print(responses[-1], flush=True)
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_new_adapter_cancels_the_request_of_a_dead_one_only(cluster, is_killed):
+    async def scenario(creator, receiver):
+        theirs = asyncio.ensure_future(flatten(receiver.receive()))
+        words = sys.executable, "-c", REQUESTER, cluster.credential("a", "alice")
+        earlier = await asyncio.create_subprocess_exec(*words, stdout=asyncio.subprocess.PIPE)
+        try:
+            assert b"ResMeasureDirectly" in await earlier.stdout.readline()
+            earlier.send_signal(signal.SIGKILL if is_killed else signal.SIGSTOP)
+            if is_killed:
+                await earlier.communicate()
+            for _ in range(2):  # The node may not have noticed the death at the first.
+                await exchange(creator, receiver, qlink.ReqCreateAndKeep(**COMMON, max_time=20))
+                await asyncio.wait(creator._leftovers._sweeps.values())
+            if is_killed:
+                errors = [
+                    r for r in await asyncio.wait_for(theirs, 30) if isinstance(r, qlink.ResError)
+                ]
+                assert any(not each.use_sequence_number_range for each in errors)
+            else:
+                await exchange(creator, receiver, qlink.ReqCreateAndKeep(**COMMON, max_time=20))
+                assert creator._leftovers._sweeps["b"].result() and not theirs.done()
+        finally:
+            theirs.cancel()
+            if not is_killed:
+                earlier.kill()
+                await earlier.communicate()
+
+    with_adapters(cluster, scenario)
 
 
 def test_many_pairs_are_refused_if_they_would_not_outlast_as_many_measurements(monkeypatch):

@@ -23,6 +23,7 @@ from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBloc
 from entlink.client.codec import check
 from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused, Unanswered
 from entlink.client.qlink_bases import BasisChoice, draw, names_of
+from entlink.client.qlink_leftovers import Leftovers
 from entlink.client.qlink_margins import USUAL_MS, Margins
 from entlink.model.limits import WINDOW
 from entlink.model.names import MAX_ORDER_ID, origin_of
@@ -36,6 +37,7 @@ from entlink.wire.client_messages import Accept
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
 
+_LOST_RUNS = 256
 _MS_PER_TIME_UNIT = {0: 1e-3, 1: 1.0, 2: 1e3}
 _ERROR_CODES: dict[Reason | None, str] = {
     Reason.FIDELITY_UNREACHABLE: "UNSUPP",
@@ -93,7 +95,7 @@ class QlinkAdapter:
         self._receiver_choice = BasisChoice(receiver_basis.name)
         self._hold_ms = hold_ms
         self._welcome: set[tuple[str, int]] = set()
-        self._margins = Margins()
+        self._margins, self._leftovers = Margins(), Leftovers(client)
         self._qubit_ids = itertools.count()
         self._handles: OrderedDict[int, StoredPair] = OrderedDict()
 
@@ -122,6 +124,7 @@ class QlinkAdapter:
             return
         bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
         margins = self._margins_for(terms) if answer_type and not streams else (0,)
+        self._leftovers.sweep(peer)
         began, deadline_ms = now_ns(), terms.deadline_ms
         deadline = began + terms.deadline_ns - terms.verdict_margin_ns // 2
         for use_ms in margins:
@@ -247,7 +250,7 @@ class QlinkAdapter:
                 ids = block.ids
                 responses = [expiry(_number(ids[0]), _number(ids[-1]))]
                 if block.lost:
-                    pass
+                    voids.note_lost(block)
                 elif isinstance(block, StoredBlock) and answer_type:
                     how = order.terms, common, named, answer_type, deadline
                     if done := await self._measure(block, *how):
@@ -360,6 +363,13 @@ class _Voids:
     def __init__(self) -> None:
         self._untold: dict[int, range] = {}  # by the run's position
         self._unnamed: dict[int, Lost] = {}  # likewise
+        self._lost = deque[range](maxlen=_LOST_RUNS)  # Those were expired as this end lost them.
+        self._lost_end = -1  # the position after the last
+
+    def note_lost(self, block: Block) -> None:
+        start = self._lost.pop().start if block.position == self._lost_end else None
+        self._lost.append(range(start or _number(block.ids[0]), _number(block.ids[-1]) + 1))
+        self._lost_end = block.end
 
     def named(self, news: Runs, given: Sequence[Block], *, is_last: bool) -> Runs:
         """A run that the nodes have no IDs for takes those of its pairs, once they are given."""
@@ -390,6 +400,12 @@ class _Voids:
             self._untold[position] = range(cut, untold.stop)
             if cut == untold.stop and position != last:  # only the last can grow
                 del self._untold[position]
+        for lost in self._lost if spans else ():
+            sides = (
+                (range(s.start, min(s.stop, lost.start)), range(max(s.start, lost.stop), s.stop))
+                for s in spans
+            )
+            spans = [side for both in sides for side in both if side]
         return spans
 
 
