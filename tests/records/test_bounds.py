@@ -8,6 +8,7 @@ import pytest
 
 from entlink.records import sums, tables
 from entlink.records.database import StoreError
+from entlink.records.recorder import Recorder
 from entlink.wire import queries
 from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, numbered, order, span
 
@@ -38,6 +39,30 @@ def test_rows_last_35_days_and_sums_128(host, open_host):
     twin.fill_from(host)
     assert twin.ask(queries.GetUsage()) == host.ask(queries.GetUsage())
     assert twin.ask(queries.GetLevels()) == host.ask(queries.GetLevels())
+
+
+@pytest.mark.parametrize("is_summed", [False, True])
+@pytest.mark.parametrize("per", ["day", "month"])
+def test_time_that_a_backup_brings_back_after_its_sums_is_a_gap(host, open_host, per, is_summed):
+    live(backup := open_host(), 2)
+    live(host, 170)
+    kept = host.usage(per)
+    host.recorder = Recorder(host.store)  # A restore knows no repeats.
+    host.fill_from(backup)
+    if is_summed:
+        host.keep_house()
+    rows = host.usage(per)
+    assert rows[-len(kept) :] == kept
+    assert {row.state for row in rows[: -len(kept)]} == {"incomplete"}
+    assert host.ask(queries.GetUsage(per=per)).links[0].state == "incomplete"
+
+
+def test_a_recorder_whose_clock_goes_back_still_says_what_it_has_pruned(host):
+    live(host, 40)
+    told = host.ask(queries.GetState()).pruned_until, host.coverage().pruned
+    host.now_s = 1000
+    assert (host.ask(queries.GetState()).pruned_until, host.coverage().pruned) == told
+    assert told[1]
 
 
 def test_a_row_that_comes_again_after_pruning_is_not_billed_again(host, open_host):

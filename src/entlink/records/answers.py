@@ -53,15 +53,16 @@ def _listed(
 def _state(store: Store, now_s: int) -> StoreState:
     db, counts = store.db, store.counts()
     used, room = db.space(counts["orders"])
-    live = {link: k for link, k in store.known().items() if k.covered and not k.latest.is_removed}
+    known = store.known()
+    live = {link: k for link, k in known.items() if k.covered and not k.latest.is_removed}
     return StoreState(
         db.place,
         used,
         min(room, store.max_bytes),
         counts["changes"],
-        {link: known.through_ms // 1000 for link, known in live.items()},
-        noted_until(db, FROZEN, now_s),
-        noted_until(db, SHEET, now_s),
+        {link: each.through_ms // 1000 for link, each in live.items()},
+        noted_until(db, FROZEN, known.values(), now_s),
+        noted_until(db, SHEET, known.values(), now_s),
         counts["pruned_early"] or None,
         counts["two_outcomes"],
     )

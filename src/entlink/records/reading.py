@@ -39,21 +39,21 @@ class Reading:
         self._links = links_in(of, {*self._known, *of.links, *expected})
         self._stale = sums.stale_hours(store.db, range(of.since, of.until))
         self._source = ReadAhead(store.db, self._links, self._stale)
-        self._migrated_ms = sums.noted_until(store.db, SHEET, now_s) * HOUR_MS
-        self._pruned_s = sums.noted_until(store.db, FROZEN, now_s) * HOUR_S
+        self._migrated_ms = sums.noted_until(store.db, SHEET, self._known.values(), now_s) * HOUR_MS
+        self._pruned_s = sums.noted_until(store.db, FROZEN, self._known.values(), now_s) * HOUR_S
+        self._days = store.days()
         self._short: dict[str, dict[int, counts.Shortfall]] = {}
 
     def usage(self, question: queries.GetUsage) -> queries.UsageAnswer:
         answer, of = queries.UsageAnswer([], []), self._of
         last_link, resume = place_of(question.after, tuple[str, queries.Hour]) or ("", FIRST_HOUR)
-        days = self._store.days()
         for link in (
             link for link in self._links if link >= last_link and listing.shown_link(link)
         ):
             refusing = self._requesters(link) if question.with_refusals else ()
             coverage = self._coverage(link, question.per, refusing, needs_rows=bool(of.party))
             if link != last_link or coverage.state != "complete":  # This may be another store.
-                coverage.misdated_days = self._misdated(coverage, days)
+                coverage.misdated_days = self._misdated(coverage)
                 answer.links.append(coverage)
                 is_short = any(each.of_orders for each in self._short[link].values())
                 if is_short or (link in self._known and self._known[link].has_missed_spans):
@@ -159,7 +159,7 @@ class Reading:
             known = replace(known, incomplete=(*known.incomplete, (-NEVER, self._migrated_ms)))
         first = of.since
         if first == FIRST_HOUR and known.dropped_ms > -NEVER:  # Its first period may be in part.
-            _, first, _ = _period(known.dropped_ms // HOUR_MS, per)
+            _, first, _ = _period(self._first_hour(link, known), per)
         if link not in self._short:
             hours, stale = range(first, of.until), self._stale.get(link, [])
             self._short[link] = counts.short_hours(self._source, link, known, hours, stale)
@@ -171,11 +171,18 @@ class Reading:
             found.pruned = [(since_s, until_s)]
         return found
 
-    def _misdated(self, coverage: Coverage, days: list[int]) -> list[int]:
+    def _first_hour(self, link: str, known: Known) -> int:
+        """A backup can bring back a part of the time whose sums were dropped."""
+        dropped = range(known.began_ms // HOUR_MS, known.dropped_ms // HOUR_MS)
+        if min(self._days, default=END_HOUR) * HOURS_A_DAY >= dropped.stop:
+            return dropped.stop
+        return sums.first_hour(self._store.db, link, dropped, self._stale.get(link, []))
+
+    def _misdated(self, coverage: Coverage) -> list[int]:
         of, link = self._of, coverage.link
         possible = range((coverage.since_s or 0) // DAY_S, (self._now_s + HOUR_S) // DAY_S + 1)
         asked = range(of.since // HOURS_A_DAY, -(-of.until // HOURS_A_DAY))
-        odd = [d * HOURS_A_DAY for d in days if d not in possible and d not in asked]
+        odd = [d * HOURS_A_DAY for d in self._days if d not in possible and d not in asked]
         sql = "SELECT 1 FROM {} WHERE link = ? AND hour >= ? AND hour < ? LIMIT 1"
         tables = "stale", "(SELECT * FROM sums WHERE hours = 1) hourly"
         return [

@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from entlink.records import frozen, tables
 from entlink.records.ahead import ReadAhead
+from entlink.records.coverage import Known
 from entlink.records.database import Database, StoreError, marks
 from entlink.records.rows import FINISHED, GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, Row, seal_of
 from entlink.records.tables import COUNTED, FROZEN, HOLDS, REFUSALS, SHEET, Entries
@@ -288,12 +289,23 @@ def of_hour(source: ReadAhead, hour: int, link: str, part: Part = "levels") -> t
     return held.progress[0], noted
 
 
-def noted_until(db: Database, kind: int, now_s: int) -> int:
-    """The hour after the last that has such a note, unless a wrong clock has dated that ahead."""
+def noted_until(db: Database, kind: int, links: Iterable[Known], now_s: int) -> int:
+    """The hour after the last that has such a note, unless a wrong clock has dated that ahead.
+
+    The store's own clock may be behind, so the time that its links have reached counts too.
+    """
+    now_s = max([now_s, *(each.through_ms // 1000 for each in links)])
     last = "SELECT hour + 1 FROM notes WHERE kind = ? AND hour <= ? ORDER BY hour DESC LIMIT 1"
     until: int = db.one(last, kind, now_s // HOUR_S) or NO_HOUR
     db.check_whole(tables.NOTES, "kind = ? AND hour >= ?", kind, until - 1)
     return until
+
+
+def first_hour(db: Database, link: str, hours: range, stale: list[int]) -> int:
+    """The first of these for which the store has figures of the link, or their end."""
+    sql = "SELECT hour FROM sums WHERE link = ? AND hours = 1 AND hour >= ? ORDER BY hour LIMIT 1"
+    found = *(hour for (hour,) in db.run(sql, link, hours.start)), *stale
+    return min((hour for hour in found if hour in hours), default=hours.stop)
 
 
 def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
