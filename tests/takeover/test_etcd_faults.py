@@ -18,10 +18,12 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Revision
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
+from tests.runtime.test_moves import client
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.gates import Gate
 from tests.support.sites import SPARE, A, B, C, start_etcd
+from tests.support.virtual import key
 from tests.takeover.test_etcd import is_admitted, links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
 
@@ -236,6 +238,18 @@ def test_an_edit_fails_if_a_node_that_it_concerns_cannot_reload(site, capsys, mo
         patch.setattr("entlink.cli.reload.TIMEOUT_S", 0)
         site.said(capsys, "app", "add", "carol", "b")
         site.await_reports(lambda report: report.revision.number == 3)
-        eventually(lambda: site.board.notices().reports[B].lagging == ["b"])
+        eventually(lambda: site.board.notices().reports[B].stale == {"b": 3})
         with pytest.raises(CommandError, match="have not reloaded, and serve as before: b"):
             announce(site.first, ["b"])
+
+
+@pytest.mark.parametrize("cannot_reload", [False, True])
+def test_an_edit_of_no_secret_succeeds_only_once_it_holds(site, monkeypatch, cannot_reload):
+    await_link(site.first, "b", "c")
+    if cannot_reload:
+        site.layout(B).secrets("b").chmod(0o644)
+        monkeypatch.setattr("entlink.cli.reload.TIMEOUT_S", 2)
+    status = command(site.first, "app", "limit", "alice", "--max-duration", "10s")
+    with client(site.first, "b", "alice") as alice:
+        is_limited = bool(alice.quote("c", key(10, 60_000)).limit)
+    assert (status, is_limited) == ((2, False) if cannot_reload else (0, True))

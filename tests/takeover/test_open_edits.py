@@ -2,34 +2,13 @@
 
 import os
 import signal
-import time
 
-from tests.runtime.test_moves import client
 from tests.support.cluster import eventually
-from tests.support.commands import await_link, command
+from tests.support.commands import await_link
 from tests.support.open_bugs import fails_if
-from tests.support.sites import B, C
-from tests.support.virtual import key
+from tests.support.sites import C
 from tests.takeover.test_revoked_tokens import cut_off_from_etcd
 from tests.takeover.test_wishes import moving
-
-
-@fails_if("cannot_reload", "it waits only for the nodes whose secrets have changed")
-def test_an_edit_fails_if_a_node_serves_as_before(site, cannot_reload):
-    await_link(site.first, "b", "c")
-    if cannot_reload:
-        site.layout(B).secrets("b").chmod(0o644)
-    status = command(site.first, "app", "limit", "alice", "--max-duration", "10s")
-    with client(site.first, "b", "alice") as alice:
-
-        def is_limited():
-            return alice.quote("c", key(10, 60_000)).limit
-
-        if cannot_reload:
-            time.sleep(3)
-            assert status or is_limited()
-        else:
-            eventually(is_limited)
 
 
 @fails_if("is_restored", "a host knows only the wishes that it has seen end")

@@ -146,17 +146,15 @@ def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -
         parts = ", ".join(changed) if len(changed) <= MAX_NAMED else f"{len(changed)} parts"
         print(f"The secrets of {parts} changed.")
     if (network := peek_network(layout)).takeover:
-        _await_hosts(layout, network, changed, excused)
+        _await_hosts(layout, network, excused)
     elif len(hosts := {part.host for part in network.parts.values()}) == 1 and is_loopback(*hosts):
         print("Run `entlink reload` for this to take effect.")
     else:
         print("Export the files to each other machine, and run `entlink reload` there.")
 
 
-def _await_hosts(
-    layout: Layout, network: Network, changed: list[str], excused: Container[str]
-) -> None:
-    """A host has a version before its nodes do, so the `changed` ones must have reloaded too."""
+def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> None:
+    """A host has a version before its parts do, so those that it concerns must have it too."""
     board, number = Board(layout, network), network.revision.number
     deadline_s = time.monotonic() + TIMEOUT_S
     while True:
@@ -167,8 +165,10 @@ def _await_hosts(
             h for h in behind if h.state == "up" or (h.name in running and h.name not in excused)
         ]
         current = (h.name for h in hosts if h.state == "up" and h not in behind)
-        lagging = {n for at in current if at not in excused for n in notices.reports[at].lagging}
-        lagging.intersection_update(changed)
+        reports = (notices.reports[at] for at in current if at not in excused)
+        lagging = {
+            part for report in reports for part, since in report.stale.items() if since >= number
+        }
         if not (late or lagging) or time.monotonic() > deadline_s:
             break
         time.sleep(5 * POLL_S)
@@ -186,5 +186,5 @@ def _await_hosts(
     if lagging:
         names = first_of(sorted(lagging), MAX_NAMED)
         raise CommandError(
-            f"these nodes have not reloaded, and serve as before: {names}. See their logs"
+            f"these parts have not reloaded, and serve as before: {names}. See their logs"
         )

@@ -73,6 +73,8 @@ class DeskAnswer(Struct):
     """Some of a node's orders that have ended without outcomes which its disk had at its start."""
     marks: bytes | None = None
     """Those that the version with which a node runs names for its secrets."""
+    version: int = 0
+    """With take-over, the part has taken on this version, or a later one."""
 
 
 class Caller:

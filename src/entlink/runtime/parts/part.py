@@ -18,6 +18,7 @@ from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
+from entlink.runtime.config.concerns import shared_concerns
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     PROCESSOR_PREFIX,
@@ -126,6 +127,7 @@ class _Part:
         self._options = options
         self._supervisor = supervisor
         self._signals: set[int] = set()
+        self._version = 0
         self._reload_error: str | None = None
         self._schedule: FaultSchedule | None = None
         self._near: set[str] = set()
@@ -189,6 +191,7 @@ class _Part:
         if exists(self._layout.hold(self._name, "stopped")):
             return  # `stop` came after its starter had looked, and found no process to end.
         desk = Desk(loop, self._layout, process, partial(self._signals.add, _ASKED))
+        self._version = shared_concerns(self._layout).version
         self._host = host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
@@ -252,16 +255,18 @@ class _Part:
             if not is_done or time.monotonic() >= until_s:
                 caller.close()
                 return
-        caller.send(msgspec.structs.replace(host.report(), error=error))
+        caller.send(msgspec.structs.replace(host.report(), error=error, version=self._version))
         caller.close()
 
     def _reload(self, host: CoreHost) -> str | None:
         """Returns what it has refused."""
+        version = shared_concerns(self._layout).version
         try:
             host.reload()
         except (NetworkError, OSError) as error:
             log.error("kept the old configuration: %s", error)
             return str(error)
+        self._version = version
         log.info("reloaded")
         self._read_schedule(host)
         return None

@@ -105,7 +105,7 @@ class Fleet:
         cpu_share: float = 1,
     ) -> None:
         self._loop = loop
-        self._layout = layout = replace(layout, excerpts=VersionMemory())
+        self.layout = layout = replace(layout, excerpts=VersionMemory())
         self._host = host
         changes.follow_moves(layout)
         stamp, self._network = stamp_of(layout), load_network(layout)
@@ -176,12 +176,12 @@ class Fleet:
         if part in self._children:
             return False
         is_withheld = self._withheld.get(part) == self._network.incarnation(part).number
-        if is_withheld or exists(self._layout.hold(part, "stopped")):
+        if is_withheld or exists(self.layout.hold(part, "stopped")):
             self._held.add(part)
             self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
             return False
         self._held.discard(part)
-        if why := incarnations.why_replaced(self._layout, self._network, part):
+        if why := incarnations.why_replaced(self.layout, self._network, part):
             self._retire(Death(part, 1, why))
         return not why
 
@@ -256,15 +256,15 @@ class Fleet:
 
         Names all that should now run.
         """
-        if self._layout.awaits_version:
+        if self.layout.awaits_version:
             return []
-        changes.follow_moves(self._layout)
-        stamp, network = stamp_of(self._layout), load_network(self._layout)
+        changes.follow_moves(self.layout)
+        stamp, network = stamp_of(self.layout), load_network(self.layout)
         before = self.parts
         parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._news.share(network, parts, stamp)
-        upkeep.tidy_up(self._layout, network)
+        upkeep.tidy_up(self.layout, network)
         if self._has_version:
             self.first_runs |= {*parts} - {*before}
         self._network, self.parts, self._has_version = network, parts, True
@@ -354,7 +354,7 @@ class Fleet:
         """Without take-over, a node may have run by itself between two of these processes."""
         if not (is_node(part) and self._network.takeover):
             return Baton()
-        files.read_bytes(self._layout.secrets(part))  # A process that fails would drop the baton.
+        files.read_bytes(self.layout.secrets(part))  # A process that fails would drop the baton.
         return self._batons.next(part)
 
     def _mains(self, batons: dict[str, Baton]) -> dict[str, _Main]:
@@ -373,7 +373,7 @@ class Fleet:
             elif is_hardware(part) or ends[part] >= hub_links:
                 niceness = 0
             options = replace(self._options, machine=machine, baton=baton)
-            mains[part] = partial(_become, self._layout, part, options, niceness)
+            mains[part] = partial(_become, self.layout, part, options, niceness)
         return mains
 
     def _hear(self, child: _Child, _events: int = 0) -> None:
@@ -399,8 +399,8 @@ class Fleet:
         if ran_ns < STABLE_NS:
             backoff_ns = min(max(2 * self._backoff_ns.get(part, 0), BACKOFF_NS[0]), BACKOFF_NS[1])
         self._backoff_ns[part], self._restart_at[part] = backoff_ns, linux.now_ns() + backoff_ns
-        is_replaced = not death.status and os.path.exists(self._layout.successor(part))
-        if not (is_replaced or os.path.exists(self._layout.hold(part, "stopped"))):
+        is_replaced = not death.status and os.path.exists(self.layout.successor(part))
+        if not (is_replaced or os.path.exists(self.layout.hold(part, "stopped"))):
             log.warning("%s; restarting it", death)
 
     def _retire(self, death: Death) -> None:

@@ -66,7 +66,7 @@ class Launcher:
         self._warden: Wardship | None = None
         if layout.memory:
             of_warden = WardenOptions(host, release, options.baton.own, options.schedule_file)
-            self._warden = Wardship(self._loop, layout, of_warden)
+            self._warden = Wardship(self._loop, self._fleet.layout, of_warden)
 
     def serve(self) -> None:
         warden = self._warden

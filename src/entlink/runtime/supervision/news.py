@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from entlink.model.time import MS, NEVER
 from entlink.runtime.config import revocations
+from entlink.runtime.config.concerns import ENTRY, Concerns
 from entlink.runtime.config.excerpts import excerpts
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
@@ -30,19 +31,27 @@ class News:
         self._layout = layout
         self._longest_gap_ns = self._gap_ns = int(_GAP_ON_ONE_CPU_NS / cpus)
         self._untold: list[str] = []
-        self._facts: dict[str, object] = {}
+        self._facts: dict[str, tuple[Network, bytes]] = {}
         self._concerned: set[str] = set()
+        self._parts: set[str] = set()
+        self._since: dict[str, int] = {}
 
     def share(self, network: Network, parts: Collection[str], stamp: bytes) -> None:
         """Give the parts their excerpts, and note whose excerpt or secrets have changed."""
         assert self._layout.excerpts is not None
         found = excerpts(network, parts)
         shared = {part: b"%b\n%b" % (stamp, msgpack.encode(each)) for part, each in found.items()}
-        self._layout.excerpts.write(shared)
         had, self._facts = self._facts, {at: self._facts_of(at, found[at]) for at in found}
         self._concerned |= {at for at in parts if at not in found or had.get(at) != self._facts[at]}
+        stayers = self._parts.intersection(parts)
+        edited = (at for at in stayers if at not in found or had[at][0] != self._facts[at][0])
+        self._since = {at: self._since[at] for at in stayers & self._since.keys()}
+        self._since |= dict.fromkeys(edited, network.revision.number)
+        self._parts = {*parts}
+        concerns = Concerns(network.revision.number, self._since)
+        self._layout.excerpts.write(shared | {ENTRY: msgpack.encode(concerns)})
 
-    def _facts_of(self, part: str, excerpt: Network) -> object:
+    def _facts_of(self, part: str, excerpt: Network) -> tuple[Network, bytes]:
         secrets = None
         with suppress(NetworkError, OSError):
             keyring = replace(load_keyring(self._layout, part), exported_with=UNSET)

@@ -1,9 +1,8 @@
-"""A warden's part in revoking tokens: it keeps what others tell it, and says what still lags."""
+"""A warden's part in revoking tokens: it keeps what others tell it."""
 
 import logging
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 
 import msgspec
 
@@ -11,11 +10,10 @@ from entlink.runtime.config import files, revocations, secret_marks
 from entlink.runtime.config.board import Notices
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network, is_node
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.revocations import Notice
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.parts import desk, locks
-from entlink.runtime.parts.desk import Caller, Question
+from entlink.runtime.parts import locks
 from entlink.runtime.takeover.errands import Errand
 from entlink.system.paths import exists, matching
 
@@ -85,45 +83,3 @@ class Revocations:
             nodes = (path.name for path in matching(self._layout.revoked, "*"))
             self._saved = {node: revocations.load(self._layout, node) for node in nodes}
             self._stamp = stamp
-
-
-class Reloads:
-    """A host has a version before its nodes do, and a node can fail to take one on."""
-
-    def __init__(self, layout: Layout) -> None:
-        self._layout = layout
-        running = (name for name in locks.running(layout) if is_node(name))
-        self._marks: dict[str, bytes | None] = dict.fromkeys(running)
-        """Those of the secrets with which each node was last seen to run."""
-        self._calls: dict[str, Caller] = {}
-
-    def lagging(self, network: Network, host: str) -> list[str]:
-        """The nodes that may run here with other secrets than this version names."""
-        named = network.secret_marks
-        own = {n: named.get(n, b"") for n, at in network.nodes.items() if at.host == host}
-        self._marks = own | {n: at for n, at in self._marks.items() if n in network.nodes}
-        for node in self._calls.keys() - self._marks.keys():
-            self._calls.pop(node).close()
-        lagging = []
-        for node in self._marks:
-            if self._marks[node] != (wanted := named.get(node, b"")):
-                with suppress(OSError):
-                    self._inquire(node, wanted)
-                lagging += [node] if self._marks[node] != wanted else []
-        return lagging
-
-    def _inquire(self, node: str, wanted: bytes) -> None:
-        """It never waits, and a paused node gets only one question."""
-        if caller := self._calls.get(node):
-            if (data := caller.receive(0)) is None:
-                return
-            self._calls.pop(node).close()
-            if data:
-                self._marks[node] = msgspec.msgpack.decode(data, type=desk.DeskAnswer).marks
-        if not locks.is_running(self._layout, node):
-            self._marks[node] = wanted
-        elif self._marks[node] != wanted and (new := desk.call(self._layout, node, _REPORT)):
-            self._calls[node] = new
-
-
-_REPORT = Question("report")

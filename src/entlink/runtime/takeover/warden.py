@@ -30,8 +30,9 @@ from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.lease import Lease
 from entlink.runtime.takeover.moves import Moves
 from entlink.runtime.takeover.probes import LOST_AFTER_S, SUSPECT_AFTER_S, Probes
+from entlink.runtime.takeover.reloads import Reloads
 from entlink.runtime.takeover.returns import Returns
-from entlink.runtime.takeover.revoking import Reloads, Revocations
+from entlink.runtime.takeover.revoking import Revocations
 from entlink.runtime.takeover.room import Room
 from entlink.runtime.takeover.stores import Stores
 from entlink.runtime.takeover.timers import Timers
@@ -253,6 +254,7 @@ class Warden:
             removal_marks=self._marks,
             revoked=self._revocations.unpublished(self._network),
             lagging=self._reloads.lagging(self._network, self._host),
+            stale=self._reloads.stale(self._network, self._host),
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )
