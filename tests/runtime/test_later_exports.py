@@ -2,11 +2,12 @@
 
 import os
 import shutil
-from contextlib import suppress
+import time
+from contextlib import nullcontext, suppress
 
 import pytest
 
-from entlink.runtime.config import changes
+from entlink.runtime.config import changes, rotation
 from entlink.runtime.config.export import export_all, export_host
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -117,3 +118,35 @@ def test_a_backup_of_an_edited_folder_is_a_copy(layout, tmp_path, is_upgraded):
     with suppress(NetworkError):
         export_all(backup, tmp_path / "again")
     assert not (tmp_path / "again").exists()
+
+
+@pytest.mark.parametrize("is_edited_first", [False, True])
+def test_a_backup_from_before_the_anchor_is_a_copy(layout, tmp_path, is_edited_first):
+    layout.anchor.unlink()
+    backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup"))
+    os.utime(backup.credentials, (0, time.time() - 60))  # It is put back a minute later.
+    export_all(layout, tmp_path / "out")
+    if is_edited_first:
+        changes.add_application(backup, "key")
+    with pytest.raises(NetworkError, match="is a copy"):
+        export_all(backup, tmp_path / "again")
+    backup.anchor.unlink()
+    export_all(backup, tmp_path / "again")
+
+
+@pytest.mark.parametrize("later", [None, "application", "rotation", "move"])
+def test_a_backup_replaces_nothing_later_in_a_hosts_own_folder(layout, tmp_path, later):
+    backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup"))
+    if later == "application":
+        changes.add_application(layout, "key")
+    elif later == "rotation":
+        rotation.rotate(layout, "prepare")
+    elif later == "move":
+        export_all(layout, tmp_path / "out")
+        changes.move_parts(layout, {"a": "127.0.0.9"})
+    host = export_host(layout, OTHER, tmp_path / "host")
+    host.run.mkdir()
+    before = host.secrets("c").read_bytes(), host.network_file.read_bytes()
+    with pytest.raises(NetworkError, match="is a copy") if later else nullcontext():
+        export_host(backup, OTHER, host.directory)
+    assert (host.secrets("c").read_bytes(), host.network_file.read_bytes()) == before

@@ -150,7 +150,9 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
             for end in ends_of(link)
             if driver
         }
-        network.links[link] = LinkEntry(station, old.calibration, devices, old.founders)
+        network.links[link] = LinkEntry(
+            station, old.calibration, devices, old.founders, old.first_ends
+        )
         topology.remove_unused(network, old)
         return _save(layout, network, edit)
 
@@ -427,6 +429,7 @@ def _editing(
     layout: Layout, unmoved: Mapping[str, int] | None = None, moves: Mapping[str, str] | None = None
 ) -> Iterator[tuple[Network, _Edit]]:
     with files.locked(layout.directory):
+        originals.notice_backup(layout)
         network = _latest(layout)
         incarnations.check_unmoved(network, unmoved or {})
         edit, pending = _Edit(upkeep.Purged([], set(), set(), set()), set()), None

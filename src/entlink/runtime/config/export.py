@@ -64,7 +64,7 @@ def _export(
         for host, directory in directories.items():
             _check_is_not_behind(layout, network, parts[host], Layout(directory))
             if may_be_outdated and parts[host]:
-                _check_is_in_use(layout, network, Layout(directory))
+                _check_replaces_nothing(layout, network, parts[host], Layout(directory))
         if not (may_be_outdated or layout.is_exported):
             originals.write_all([layout.anchor])
         exported = [part for some in parts.values() for part in some]
@@ -83,6 +83,7 @@ def _export(
 
 def _may_be_outdated(layout: Layout) -> bool:
     """Whether it is a copy of the first folder, and etcd cannot say which secrets it lacks."""
+    originals.notice_backup(layout)
     if not originals.is_copy(layout.anchor):
         return False
     with suppress(NetworkError):
@@ -134,9 +135,13 @@ def _check_is_not_behind(
         )
 
 
-def _check_is_in_use(layout: Layout, network: Network, target: Layout) -> None:
+def _check_replaces_nothing(
+    layout: Layout, network: Network, parts: list[str], target: Layout
+) -> None:
     """Only the folder from which a host runs shows what an export would replace."""
-    if not exists(target.run):
+    theirs = readable_keyrings(target, parts)
+    is_lacking = any(_lacks(load_keyring(layout, part), held) for part, held in theirs.items())
+    if is_lacking or not exists(target.run) or _has_later_moves(target, network):
         raise NetworkError(
             f"nothing was exported, as {layout.directory} is a copy. If it is from a backup, the "
             "hosts may have later secrets, which this export would replace. "
@@ -144,6 +149,22 @@ def _check_is_in_use(layout: Layout, network: Network, target: Layout) -> None:
             + " secrets/PART.json and credentials/PART/ here from each host if any have changed "
             f"since the backup, and then delete {layout.anchor}"
         )
+
+
+def _lacks(own: Keyring, theirs: Keyring) -> bool:
+    shared = ((key, secret) for key, some in theirs.shared.items() for secret in some)
+    return (
+        any(secret not in own.shared.get(key, ()) for key, secret in shared)
+        or not {*theirs.tokens} <= {*own.tokens, *(own.revoked or ())}
+        or not {*theirs.identities} <= {*own.identities}
+    )
+
+
+def _has_later_moves(target: Layout, network: Network) -> bool:
+    with suppress(NetworkError):
+        numbers = peek_network(target).incarnations.items()
+        return any(number > network.incarnations.get(part, 0) for part, number in numbers)
+    return False
 
 
 def _holds_revoked(own: Keyring, theirs: Keyring) -> bool:

@@ -96,6 +96,7 @@ def note_founders(network: Network, before: Network) -> None:
     for name, link in network.links.items():
         if name not in before.links:
             link.founders = network.incarnations_of_ends(name)
+            link.first_ends = (0, 0) if name in network.removals else link.founders
         if name not in before.links or before.links[name].station != link.station:
             link.station_since = network.incarnation(link.station).number
 

@@ -131,11 +131,15 @@ class Layout:
         """The new secrets, while a rotation is under way."""
         return self.directory / "rotation.json"
 
+    @property
+    def credentials(self) -> Path:
+        return self.directory / "credentials"
+
     def credential(self, node: str, app: str) -> Path:
         return self.directory.joinpath(f"credentials/{node}/{app}.json")
 
     def nodes_with_credentials(self) -> list[str]:
-        return [path.name for path in matching(self.directory / "credentials", "*")]
+        return [path.name for path in matching(self.credentials, "*")]
 
     @property
     def generations(self) -> Path:

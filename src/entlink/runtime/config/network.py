@@ -132,6 +132,8 @@ class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
     """By node. Without them, the station's driver plays both devices too."""
     founders: tuple[Count, Count] = (0, 0)
     """The incarnations of its lead and its follower that may serve with any history, even none."""
+    first_ends: tuple[Count, Count] = (0, 0)
+    """The founders that it had when it was first made. Their disks began empty."""
     station_since: Count = 0
     """The incarnation that its station had when it got this link."""
     since: Count = 0

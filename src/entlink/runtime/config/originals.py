@@ -8,15 +8,20 @@ import ctypes
 import os
 import struct
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 from entlink.model.time import SECOND
 from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
 from entlink.system.libc import libc
+from entlink.system.paths import exists
 
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("I76xqI164x")
 """The mask and the time of birth."""
+_COPIED_AFTER_NS = 2 * SECOND
+"""Some file systems round the time of a change by up to this."""
 
 
 def write_all(paths: Collection[Path]) -> None:
@@ -42,6 +47,20 @@ def is_copy(path: Path) -> bool:
         return path.read_bytes() not in (b"", _identity(path))
     except FileNotFoundError:
         return False
+
+
+def notice_backup(layout: Layout) -> None:
+    """Earlier releases wrote no anchor. But a backup keeps dates from before its files' births.
+
+    That date is then renewed, so the operator need delete the anchor only once.
+    """
+    with suppress(FileNotFoundError):
+        dated = layout.credentials
+        is_restored = _born_ns(dated) > dated.stat().st_mtime_ns + _COPIED_AFTER_NS
+        if is_restored and not layout.is_exported:
+            if not exists(layout.anchor):
+                files.write(layout.anchor, b"from a backup", files.PRIVATE)
+            os.utime(dated)
 
 
 def _identity(path: Path) -> bytes:
