@@ -34,6 +34,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 
 ## The protocol
 
+- [When may one store speak for its twin?](bounded-losses.md)
 - [Holes in the hand-over on the herald](grant-holes.md)
 - [A set timer in the devices](set-timer.md)
 - [Orders on tickets, and the flat path](flat-path.md)

@@ -738,3 +738,9 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 ## A report's size
 
 `test_a_nodes_report_does_not_grow_with_past_refusals` was an expected failure that asked for old kinds of refusal to be dropped. [The fix](bugs/refusals-fill-memory-and-reports.md) bounds the kinds instead, which also holds just after an overload. Its successor checks that bound, and that no refusal goes uncounted.
+
+## Lost disks
+
+- tests/virtual/test_open_bills.py is now test_bills_without_witnesses.py. Its first test passes in both cases, and a new one fails for hosts that are set up again. The control of its last test loses the disk after 7 s, where it waited 70 s, and at either end.
+- The two tests of test_open_lost_ids.py pass, in test_known_losses.py and test_new_links_of_moved_nodes.py. The second now gives its link `first_ends`, and a link that is only vouched for must refuse.
+- Two tests imitate a new link by emptying disks. Their nodes now also forget that they have run: that second test, and the case `never had the link` in test_witnesses_of_old_disks.py.

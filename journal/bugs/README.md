@@ -1253,3 +1253,11 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A removed link's bill stayed unverified](removed-link-stays-unverified.md)
 - [A restore gave up a damaged store's sound rows](restore-gave-up-sound-rows.md)
 - [An emptied store ruled out an order that the station knew to be lost](emptied-store-rules-out-a-recent-order.md)
+- [A store that was behind freed a billed ID after a restore](store-that-is-behind-frees-an-id.md)
+- [A repeat was billed twice although the store had the order](row-comes-before-its-milestone.md)
+- [Two emptied disks passed for a new link](emptied-disks-pass-for-a-new-link.md)
+- [A lost disk hid a minute of refusals](idle-link-keeps-refusals-to-itself.md)
+- [Wrong clocks made short hours complete](wrong-clocks-close-short-hours.md)
+- [A removed link's bill stayed unverified if its last end had lost its disk](last-end-of-a-removed-link-is-empty.md)
+- [An edit succeeded although a node served as before](edit-succeeds-before-its-reload.md)
+- [A backup of the first folder replaced secrets that had been added](backup-replaces-added-secrets.md)

@@ -6,6 +6,6 @@
 
 **Cause.** Two empty disks count as lost once an end has been elsewhere, as the network file does not tell a new link from one that was vouched for. The disks [keep such a loss](restart-forgets-a-known-loss.md) for the retention time.
 
-**Fix.** Once every store has said that it knows no earlier past, the disks note that the loss is dismissed. Until that first answer the link still refuses own IDs, which is a known issue.
+**Fix.** The network file names the incarnations with which a link was first made, as `first_ends`. Their empty disks are no loss. An earlier fix let the stores dismiss the loss afterwards, which still refused own IDs until they had answered.
 
 **Test.** tests/virtual/test_new_links_of_moved_nodes.py.

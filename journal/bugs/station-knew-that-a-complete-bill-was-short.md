@@ -16,4 +16,4 @@
 
 **Cost.** None.
 
-**Test.** The controls of the first two tests in tests/virtual/test_open_bills.py, which were their expected failures.
+**Test.** The controls of the first two tests in tests/virtual/test_bills_without_witnesses.py, which were their expected failures.

@@ -60,7 +60,7 @@ def test_no_copy_of_a_new_folder_vouches_for_a_first_start(tmp_path):
     layout = new_layout(tmp_path / "first")
     copy = Layout(shutil.copytree(layout.directory, tmp_path / "copy"))
     for folder in layout, copy:
-        with noting_start(folder, "a", ()) as start:
+        with noting_start(folder, "a", (), is_empty=True) as start:
             assert start.is_first is (folder is layout)
 
 

@@ -143,6 +143,19 @@ def test_new_links_and_those_that_are_vouched_for_have_founders_until_an_end_mov
     assert founded(layout) == {"b:c"}
 
 
+def test_only_a_link_that_was_made_after_a_move_has_its_first_ends(layout):
+    def with_first_ends():
+        network = load_network(layout)
+        return {at for at in network.links if link_parties(network, at, at[0]).are_first_ends}
+
+    changes.move_parts(layout, {"a": THREE})
+    changes.add_links(layout, {("a", "c"): FAST})
+    assert command(layout, "vouch", "b:a", "--yes") == 0
+    assert with_first_ends() == {"a:c", "b:c"}
+    changes.move_parts(layout, {"c": THREE})
+    assert with_first_ends() == set()
+
+
 def test_apply_follows_a_host_that_was_edited_by_hand(layout):
     edit_hosts(layout, {"a": THREE})
     changes.match_links(layout, CHAIN | {("a", "c"): FAST}, None, lambda *_: True)

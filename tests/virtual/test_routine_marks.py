@@ -62,7 +62,7 @@ def test_a_power_cut_after_a_routine_mark_leaves_no_witness_ahead_of_the_disks(c
     cluster.run(after_s)
     cluster.inject("power_cut", cut, for_s=0.1)
     cluster.run(10)
-    assert not any(end_of(cluster, node).third_copy.has_lost_orders for node in "ab")
+    assert not any(end_of(cluster, node).third_copy.lost.exist for node in "ab")
     fulfil(cluster)
 
 

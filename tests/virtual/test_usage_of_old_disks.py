@@ -17,7 +17,6 @@ from tests.support.bills import (
     state,
     total,
 )
-from tests.support.open_bugs import fails_if
 from tests.support.tickets import crash, place, stall, with_a_book
 from tests.support.virtual import ONE_PAIR, key
 from tests.virtual.test_archive_copy import end_of, filed
@@ -283,8 +282,8 @@ def test_an_order_that_has_expired_in_one_history_counts_once(
     assert total(cluster).fulfilled == 1
 
 
-@fails_if("is_emptied", "only an end with its own disk settles a bill for a peer that has left")
-def test_a_removed_link_s_bill_is_settled_though_its_last_end_has_lost_its_disk(is_emptied):
+@pytest.mark.parametrize("disk", ["own", "empty", "restored"])
+def test_a_removed_link_s_bill_is_settled_though_its_last_end_has_lost_its_disk(disk):
     cluster = recorded_cluster()
     fulfil(cluster)
     cluster.run(8)
@@ -292,7 +291,19 @@ def test_a_removed_link_s_bill_is_settled_though_its_last_end_has_lost_its_disk(
     cluster.inject("power_cut", "a", for_s=1)
     cluster.run(0.5)
     cluster.nodes["a"].unlink(cluster.nodes["b"], with_peer=True)
-    if is_emptied:
+    cluster.nodes["a"].is_restored = disk == "restored"
+    if disk == "empty":
         cluster.nodes["a"].disk.wipe()
     cluster.run(30)
-    assert state(cluster) != "unverified"
+    assert state(cluster) == ("presumed" if disk == "own" else "incomplete")
+
+
+def test_a_disk_that_is_lost_after_a_removal_leaves_the_bill_complete():
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    cluster.inject("power_cut", "b", for_s=10_000)
+    cluster.nodes["a"].unlink(cluster.nodes["b"], with_peer=True)
+    cluster.run(30)
+    cluster.inject("wipe", "a", for_s=0.1)
+    cluster.run(30)
+    assert state(cluster) == "complete"

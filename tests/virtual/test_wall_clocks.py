@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.lab.virtual.bills import bill
+from entlink.lab.virtual.bills import bill, proof_of
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import SECOND
-from entlink.wire.queries import GetLevels
+from entlink.wire.queries import GetLevels, GetUsage, Selection
 from entlink.wire.usage import HOUR_NS
 from tests.support.bills import (
     DAY_NS,
@@ -18,7 +18,7 @@ from tests.support.bills import (
     step_clocks,
     total,
 )
-from tests.support.virtual import ONE_PAIR, audited, key
+from tests.support.virtual import ONE_PAIR, audited, key, link
 from tests.virtual.test_archive_copy import filed
 
 
@@ -174,3 +174,73 @@ def test_one_wrong_clock_moves_no_refusal_to_another_hour(node, peer):
     cluster.run(10)
     (level,) = cluster.recorders[0].ask(GetLevels(per="hour")).levels
     assert (level.fulfilled, level.refused) == (1, 1)
+
+
+@pytest.mark.parametrize("are_disks_lost", [False, True])
+@pytest.mark.parametrize("hears_of_return", [False, True])
+def test_clocks_that_were_ahead_have_closed_no_later_hour(hears_of_return, are_disks_lost):
+    cluster = recorded_cluster()
+    (recorder,) = cluster.recorders
+    fulfil(cluster)
+    step_clocks(cluster, DAY_NS)
+    cluster.run(9)
+    if not hears_of_return:
+        recorder.kill()
+    step_clocks(cluster, -DAY_NS)
+    cluster.run(9)
+    step_clocks(cluster, 2 * HOUR_NS)
+    cluster.run(9)
+    if hears_of_return:
+        recorder.kill()
+    hour = recorder.wall_s // 3600
+    fulfil(cluster)
+    for node in "ab":
+        cluster.inject("wipe" if are_disks_lost else "kill", node, for_s=30)
+    cluster.run(1)
+    step_clocks(cluster, 2 * HOUR_NS)
+    recorder.revive()
+
+    def state_of_its_hour():
+        (coverage,) = recorder.ask(GetUsage(Selection(hour, hour + 1))).links
+        return coverage.state
+
+    cluster.run(1)
+    assert state_of_its_hour() == "unverified"
+    cluster.run(40)
+    assert state_of_its_hour() == ("incomplete" if are_disks_lost else "presumed")
+
+
+def test_a_recorder_whose_clock_is_behind_calls_no_lost_hour_complete():
+    cluster = recorded_cluster()
+    (recorder,) = cluster.recorders
+    fulfil(cluster)
+    bill(cluster)
+    step_clocks(cluster, HOUR_NS)
+    hour = recorder.wall_s // 3600
+    recorder.kill()
+    recorder.skew_s -= 86_400
+    fulfil(cluster)
+    step_clocks(cluster, 2 * HOUR_NS)
+    restart(cluster, a={}, b={})
+    recorder.revive()
+    cluster.run(5)
+    question = GetUsage(Selection(hour, hour + 1))
+    (coverage,) = recorder.ask(question, proof_of(cluster)).links
+    assert coverage.state == "unverified"
+
+
+def test_a_recorder_whose_clock_is_ahead_ends_an_orphaned_link_in_time():
+    cluster = recorded_cluster([link(), link("c", "d")])
+    (recorder,) = cluster.recorders
+    cluster.run(3)
+    bill(cluster)
+    for node in "cd":
+        cluster.inject("kill", node, for_s=1000)
+    now_s = recorder.wall_s
+    recorder.skew_s += 400 * 86_400
+    for _ in range(70):
+        recorder.core.close_orphans(["c:d"], recorder.wall_s, has_others=True)
+        cluster.run(1)
+    recorder.skew_s = 0
+    ((_, gap_end_s),) = bill(cluster).links["c:d"].gaps
+    assert gap_end_s < now_s + 600

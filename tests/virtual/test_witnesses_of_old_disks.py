@@ -293,6 +293,9 @@ def test_own_ids_wait_for_an_absent_twin_only_if_the_other_store_is_shown_to_be_
     cluster = recorded_cluster(stores=2, seed=1)
     if store != "never had the link":
         finished_after_a_copy(cluster)
+    else:  # as on new hosts
+        for node in cluster.nodes.values():
+            node.has_run = False
     for recorder in cluster.recorders:
         recorder.kill()
     restart(cluster, dict.fromkeys("ab"))

@@ -32,6 +32,8 @@ class Milestones:
         """What both disks have."""
         self.station_since: int | None = None
         """From when the station has been a witness. It is None until it has said so."""
+        self.at_station: Reach = {}
+        """What the station has said that it has."""
         self._seen: Reach = {}  # by any witness
         self._recording: list[tuple[int, Reach]] = []
         """The first and the last that are on their way to the stores, each after when it is due."""
@@ -41,6 +43,11 @@ class Milestones:
         self._time_ms = time_ms
         self._fulfilled_ms = 0  # the last admission of an order fulfilled since the last mark
         self._last_admitted: Record | None = None
+
+    @property
+    def has_station_outlived_ends(self) -> bool:
+        """Whether it was a witness before both ends last restarted."""
+        return self.station_since is not None and self.station_since <= self._replica.cold_at
 
     def lacking(self, topic: Topic) -> Reach:
         """What a witness has, and the disks lack. Ask only after a catch-up."""
@@ -71,6 +78,7 @@ class Milestones:
 
     def station_says(self, reached: Reached, now: int) -> None:
         self._seen = joined(self._seen, reached.reach)
+        self.at_station = joined(self.at_station, reached.reach)
         since = now - reached.for_ns if reached.reach else NEVER
         self.station_since = min(since, NEVER if self.station_since is None else self.station_since)
 

@@ -34,7 +34,7 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
         end.host.copying.note_loan(end.link, bool(merge.lent_through))
         replica.saw_founding |= message.saw_founding
         if merge.has_lost_history:
-            end.third_copy.note_lost_history(now)
+            end.third_copy.lost.catch_up_shows(now)
         if merge.cold or merge.has_lost_archive:
             replica.cold_at = now
         elif not replica.has_merged:

@@ -88,6 +88,7 @@ class Removal:
             end.alarms[self._look_for_peer, None] = now + must_wait * _PEER_PATIENCE_NS
         elif self._removed_ns is not None:
             self._removed_ns, self._peer_gone_ns, self._decided_at = None, 0, {}
+            end.coverage.has_no_counts = False
             if end.replica.is_alone:
                 end.replica.restart(now)
             end.replica.caught_up = end.replica.has_merged
@@ -150,7 +151,10 @@ class Removal:
         """No peer will ever vouch for this disk, so its usage is as after a crash of both ends."""
         book, save = self._end.book, self._end.replica.save
         is_settled = book.had_all_at_removal or book.removed.is_presumed
-        if is_settled or self._end.replica.has_merged or book.lacks.is_restored or not book.epoch:
+        if is_settled or self._end.replica.has_merged:
+            return
+        if book.lacks.is_restored or not book.epoch:
+            self._end.coverage.has_no_counts = True
             return
         is_gap = any(doubt.epoch > book.epoch for doubt in book.shelf.all_doubts())
         lost_ms = NEVER if is_gap else book.covered.lost_ms

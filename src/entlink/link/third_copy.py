@@ -19,15 +19,17 @@ from entlink.link.alarms import Alarms
 from entlink.link.history import deadlines, rules
 from entlink.link.history.left import from_backups
 from entlink.link.history.replica import SERVING, Replica
+from entlink.link.lost_orders import LostOrders
 from entlink.link.milestones import Milestones
 from entlink.link.order import LinkOrder
+from entlink.link.store_word import StoreWord
 from entlink.link.usage.coverage import Audience
-from entlink.model.milestones import Reach, Topic, beyond, joined, latest_ms, name_digest
+from entlink.model.milestones import Topic, beyond, latest_ms
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import Window
 from entlink.wire.recording import AskOpen, Copies, OpenOrder
-from entlink.wire.records import BOTH_SIDES, Forgotten, Milestone, Notes, OrderOpened, Record
+from entlink.wire.records import BOTH_SIDES, Forgotten, Notes, OrderOpened, Record
 from entlink.wire.station_messages import Reached
 
 MAX_WAIT_NS = 5 * SECOND
@@ -36,8 +38,6 @@ WINDOWS_WAIT_NS = 3 * SECOND
 _WAITED_PART = 10
 """An order waits for at most this part of its remaining time."""
 _MAX_REVIVED = 4096
-_OF_LOSSES = Topic.LOSSES, Topic.RESTORES
-_RESTORED, _DISMISSED = (int(Topic.RESTORES), 0), (int(Topic.DISMISSED), 0)
 
 _log = logging.getLogger("entlink.link")
 
@@ -60,10 +60,8 @@ class ThirdCopy:
         """
         self.awaited: dict[str, int] = {}
         """By name, until when each order waits for the witnesses."""
-        self.lost_names = b""
-        """The `name_digest` of each order with an ID of its own that only the stores may have."""
-        self.has_lost_orders = False
-        """Whether a witness or a catch-up has shown that orders are lost, however long ago."""
+        self._stores = StoreWord(replica, audience)
+        self.lost = LostOrders(replica, milestones, self._stores, audience, alarms, time_ms)
         self._replica, self._book = replica, replica.book
         self._milestones = milestones
         self._audience = audience
@@ -72,21 +70,12 @@ class ThirdCopy:
         self._catch_up = catch_up
         self._release = release
         self._recall = recall
-        self._answered_at = (
-            self._heard_at
-        ) = -NEVER  # by every store, and by one that knows the past
-        self._spoken_at = -NEVER  # by any
-        self._checked: Reach = {}  # A store that has these has no more news of what is open.
         self._revived: set[int] = set()  # The peer may show that one has expired.
         self._windows_due = NEVER  # when they end, as their news is lost
 
     @property
-    def _is_answered(self) -> bool:
-        return self._answered_at >= self._replica.cold_at or not self._audience.is_expected
-
-    @property
     def _awaits_witness(self) -> bool:
-        is_heard = self._is_answered and self._milestones.station_since is not None
+        is_heard = self._stores.is_whole and self._milestones.station_since is not None
         return self._audience.is_expected and not is_heard
 
     @property
@@ -98,83 +87,14 @@ class ThirdCopy:
     @property
     def is_unwitnessed(self) -> bool:
         """Whether both ends have restarted in a history of which no witness has spoken since."""
-        cold_at, since = self._replica.cold_at, self._milestones.station_since
-        if self._is_answered or self._heard_at >= cold_at or (since or NEVER) <= cold_at:
+        stores = self._stores
+        if stores.is_whole or stores.knows_past or self._milestones.has_station_outlived_ends:
             return False
-        return self._has_past(self._book.reach) or not self._replica.saw_founding
-
-    def _has_past(self, reach: Reach) -> bool:
-        """Whether it has milestones from before both ends last restarted."""
-        lineages = (key[1] for key in reach if key not in (_RESTORED, _DISMISSED))
-        return any(lineage != self._book.lineage for lineage in lineages)
-
-    def lost_admissions(self, now: int) -> Reach:
-        """The milestones of those that the disks lack, for one retention time."""
-        lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
-        since_ms = self._time_ms(now) - self._audience.retention_ms if lost else 0
-        recent = (key for key in lost if reach.get((Topic.LOSSES, key[1]), NEVER) > since_ms)
-        return {key: lost[key] for key in recent}
-
-    def may_repeat_unseen(self, now: int) -> bool:
-        """Whether orders are known to be lost, and no store has yet said which IDs they had."""
-        if not self.lost_admissions(now):
-            return False
-        return not self._checked or bool(
-            beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS)
-        )
-
-    def awaits_lost_names(self, now: int) -> bool:
-        """Whether orders are known to be lost, and a store that may name them has yet to speak.
-
-        Until then any ID that an application has chosen may be a billed order's.
-        """
-        if self._is_answered or self._audience.is_to_come:
-            return False
-        if self._spoken_at >= self._replica.cold_at:  # Its twin may be gone for good.
-            return bool(beyond(self.needs_of_store(now), self._checked, Topic.ADMISSIONS))
-        since = now - self._audience.retention_ms * MS
-        return self._replica.lost_at > since or bool(self.lost_admissions(now))
-
-    def needs_of_store(self, now: int) -> Reach:
-        """A store that lacks these milestones was away, or has lost its records."""
-        return self._milestones.recorded(self.lost_admissions(now))
-
-    def may_have_lost(self, name: str) -> bool:
-        return name_digest(name) in self.lost_names and not self._book.has(name)
-
-    def may_be_in_use(self, name: str, now: int) -> bool:
-        """Whether a lost order may have had this ID."""
-        is_unsure = bool(self.lost_admissions(now)) or self.awaits_lost_names(now)
-        return is_unsure or self.may_have_lost(name)
-
-    def note_unused(self, name: str) -> None:
-        self.lost_names = self.lost_names.replace(name_digest(name), b"")
-
-    def note_lost_history(self, now: int) -> None:
-        """Call before the merge, after which the disks look whole again."""
-        self._replica.lost_at = now
-        ms = max(self._time_ms(now), self._book.reach.get(_DISMISSED, 0) + 1)
-        self._replica.save(Milestone({_RESTORED: ms}))
-
-    def _dismiss_loss(self) -> None:
-        """No store knows an earlier order, so no later restart need wait for one."""
-        reach = self._book.reach
-        if (ms := reach.get(_RESTORED, 0)) > reach.get(_DISMISSED, 0) and not self._has_past(reach):
-            self._milestones.publish({_DISMISSED: ms})
-
-    def _recall_loss(self, now: int) -> None:
-        """The disks outlive whatever showed it. A time far ahead was read from a wrong clock."""
-        for (topic, lineage), ms in self._book.reach.items():
-            if topic == Topic.RESTORES and ms <= self._book.reach.get(_DISMISSED, 0):
-                continue
-            age_ms = self._time_ms(now) - ms
-            if topic in _OF_LOSSES and abs(age_ms) < self._audience.retention_ms:
-                self._replica.lost_at = max(self._replica.lost_at, now - max(age_ms, 0) * MS)
-                self._milestones.recall(lineage)
+        return stores.has_past(self._book.reach) or not self._replica.saw_founding
 
     def begin_session(self, now: int) -> None:
         """Call before any client can have an order."""
-        self._recall_loss(now)
+        self.lost.recall(now)
         cold_at, orders = self._replica.cold_at, self._book.open.values()
         is_cold = now < cold_at + MAX_WAIT_NS and self._awaits_witness
         resumable = (order for order in orders if order.record.ticket.terms.is_resumable)
@@ -190,7 +110,7 @@ class ThirdCopy:
                 OpenOrder(record.hour, record.opened, record.ticket.name, record.submitted)
                 for record in (order.record for order in doubted)
             ]
-            reach = self._book.reach if asked or not self._is_answered else None
+            reach = self._book.reach if asked or not self._stores.is_whole else None
             question = AskOpen(0, self._book.link, asked, reach, self._audience.retention_ms)
             if reach is not None:
                 counts = self._book.counting.with_open(order.record for order in orders)
@@ -203,9 +123,7 @@ class ThirdCopy:
 
     def _take(self, copies: Copies, is_last: bool, now: int) -> None:
         book, save = self._book, self._replica.save
-        if len(copies.lost_names) > len(self.lost_names):
-            self.lost_names = copies.lost_names
-            self._alarms[self._forget_names, None] = now + self._audience.retention_ms * MS
+        self.lost.store_says(copies, now)
         if is_serving := self._replica.state is SERVING:  # Or the next session asks again.
             self._recall(copies.windows, now)
         changed = [book.open[name] for name in copies.readmitted if name in book.open]
@@ -228,14 +146,9 @@ class ThirdCopy:
             self._catch_up(changed, now)
         elif is_serving:
             self._milestones.store_says(copies.reach)
-            self._checked = joined(self._checked, copies.reach)
-            self._spoken_at = now
-            self._heard_at = now if self._has_past(copies.reach) else self._heard_at
-            if is_last:
-                self._answered_at = now
-                if not self._has_past(self._checked):
-                    self._replica.saw_founding = True
-                    self._dismiss_loss()
+            self._stores.add(copies, now, is_last=is_last)
+            if is_last and not self._stores.has_past(self._stores.reach):
+                self._replica.saw_founding = True
             self._decide(None, now)
 
     def _is_lost(self, record: Record) -> bool:
@@ -244,9 +157,6 @@ class ThirdCopy:
         is_absent = book.is_whole and not (book.has(name) or book.may_lack(name))
         has_room = len(self._revived) < _MAX_REVIVED and record.opened not in self._revived
         return is_absent and has_room
-
-    def _forget_names(self, _: None, now: int) -> None:
-        self.lost_names = b""
 
     def _decide(self, _: None, now: int) -> None:
         awaited, replica = self.awaited, self._replica
@@ -267,7 +177,7 @@ class ThirdCopy:
         """Returns those that must end. The disks then take the milestones, as nothing is owed."""
         if not (lacking := self._milestones.lacking(Topic.OUTCOMES)):
             return []
-        lost_ms = latest_ms(beyond(lacking, self._checked, Topic.OUTCOMES))
+        lost_ms = latest_ms(beyond(lacking, self._stores.reach, Topic.OUTCOMES))
         unsure = [order for order in self._book.open.values() if _may_lack(order.record, lost_ms)]
         ended = [order for order in unsure if order.name not in self.awaited]
         for order in ended:
@@ -280,9 +190,9 @@ class ThirdCopy:
 
     def _judge_windows(self, now: int) -> None:
         lacking, ended = self._milestones.lacking(Topic.WINDOWS), tuple[Window, ...]()
-        if lost_ms := latest_ms(beyond(lacking, self._checked, Topic.WINDOWS)):
+        if lost_ms := latest_ms(beyond(lacking, self._stores.reach, Topic.WINDOWS)):
             self._windows_due = min(self._windows_due, now + WINDOWS_WAIT_NS)
-            if now < self._windows_due and not self._is_answered:
+            if now < self._windows_due and not self._stores.is_whole:
                 return
             _log.warning("%s: both disks are old, so its windows end", self._book.link)
             now_ms, windows = self._time_ms(now), self._book.windows.values()
@@ -297,18 +207,8 @@ class ThirdCopy:
             self._milestones.publish(lacking)
 
     def _note_loss(self, now: int) -> None:
-        """Admissions never come back, so the disks only note from when they have been missed."""
-        lost, reach = self._milestones.lacking(Topic.ADMISSIONS), self._book.reach
-        self.has_lost_orders = bool(lost) or self._replica.lost_at > -NEVER
-        self._review_coverage(latest_ms(lost))
-        if new := {
-            (int(Topic.LOSSES), lineage): max(self._time_ms(now), ms)
-            for (_, lineage), ms in lost.items()
-            if reach.get((Topic.LOSSES, lineage), 0) < ms
-        }:
-            _log.warning("%s: both disks lack orders that they once had", self._book.link)
-        if lost and (new := new | self._milestones.unkept(lost)):
-            self._milestones.publish(new)
+        self._review_coverage(latest_ms(self._milestones.lacking(Topic.ADMISSIONS)))
+        self.lost.review(now)
 
     def _review_coverage(self, lost_ms: int) -> None:
         """A snapshot of a whole machine has the note of a clean stop, and so vouches wrongly."""

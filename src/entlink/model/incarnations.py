@@ -41,6 +41,8 @@ class LinkParties(Struct, frozen=True):
     """The hosts from which the ends were taken over."""
     is_new_here: bool = False
     """Whether this process is the only one that this end has had since the link was made."""
+    are_first_ends: bool = True
+    """Whether the link has never had other ends than these."""
 
     @property
     def with_peer(self) -> Parties:

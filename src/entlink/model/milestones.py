@@ -16,15 +16,13 @@ class Topic(IntEnum):
     RECORDED = 3
     """Admissions so old that a store which was running has them. No disk keeps these."""
     LOSSES = 4
-    """When the ends learnt that they lack admissions of that lineage."""
-    RESTORES = 5
-    """When a catch-up showed that both disks lack orders. Their lineage is unknown, and so 0."""
+    """When the ends learnt that they lack admissions of that lineage, which is 0 if unknown."""
+    BOUNDED = 5
+    """The last of the `LOSSES` whose whole extent the witnesses have shown."""
     LOST_ADMISSIONS = 6
     """The `ADMISSIONS` that a witness had and the disks lack, which outlive the witness here."""
     LOST_RECORDED = 7
     """Likewise its `RECORDED`."""
-    DISMISSED = 8
-    """The last of the `RESTORES` after which no store knew an earlier past, as of a new link."""
 
 
 Reach = dict[tuple[int, int], int]
@@ -61,6 +59,11 @@ def beyond(theirs: Reach, mine: Reach, topic: Topic) -> Reach:
     own = of_topic(mine, topic)
     floor_ms = min(own.values()) if len(own) >= MAX_LINEAGES else 0
     return {key: ms for key, ms in of_topic(theirs, topic).items() if ms > own.get(key, floor_ms)}
+
+
+def unbounded(reach: Reach) -> Reach:
+    """The `BOUNDED` milestones that its losses lack."""
+    return beyond(relabelled(reach, Topic.LOSSES, Topic.BOUNDED), reach, Topic.BOUNDED)
 
 
 def name_digest(name: str) -> bytes:

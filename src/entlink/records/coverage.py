@@ -11,9 +11,10 @@ from itertools import pairwise
 from msgspec import Struct
 from msgspec.structs import replace
 
+from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.counting import MAX_ENTRIES
 from entlink.model.milestones import Reach, Topic, joined, of_topic
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 from entlink.records.stretches import Times, fused, longest, widened, within, without
 from entlink.wire.queries import Certainty, Coverage, Period
 from entlink.wire.recording import OldUsage, Span
@@ -26,6 +27,9 @@ By `end_of`, it has that span's `refusals_ms`. A removed link that it leaves out
 """
 RECALLED_MS = SUM_DAYS * DAY_S * 1000
 """A gap before a link's first span is at most this long, as sums last no longer."""
+LEAP_MS = 3 * TOLERANCE_NS // MS
+"""Even an idle link sends spans more often, and sound clocks differ by less."""
+_MAX_LEAPS = _MAX_SERIES = 4
 
 
 def end_of(link: str, node: str) -> str:
@@ -78,10 +82,18 @@ class Known(Struct, array_like=True, tag=2):
     """By connection, the `until_ms` of the last span. A twin's are not this store's."""
     reach: Reach = {}
     """The store has all the news that these milestones follow."""
+    leaps: Times = ()
+    """The last times that one span added at once. Clocks that jumped ahead may return to them."""
+    last_named: dict[int, tuple[int, int]] = {}
+    """For the last series, the ordinal and `admitted_ms` of the last row with an ID of its own."""
 
     def add_span(self, span: Span, node: str, now_s: int) -> Latest:
         """Its counts must be stored with it. Returns what was taken of it."""
         until_ms = min(span.until_ms, cut_ms := (now_s + 1) * 1000)
+        if span.until_ms <= cut_ms + LEAP_MS:
+            self._reopen_future(cut_ms)
+        if self.covered and until_ms > self.through_ms + LEAP_MS:
+            self.leaps = (*self.leaps, (self.through_ms, until_ms))[-_MAX_LEAPS:]
         self.covered = longest(self.covered, ((span.since_ms, until_ms),))
         self.presumable = longest(self.presumable, ((span.presumed_ms, span.since_ms),))
         self.first_ms = min(self.first_ms, span.began_ms or NEVER)
@@ -106,6 +118,30 @@ class Known(Struct, array_like=True, tag=2):
         self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms, series)
         return self.ends[node]
 
+    def note_named(self, series: int, ordinal: int, admitted_ms: int) -> None:
+        named = self.last_named
+        named[series] = max(named.get(series, (0, 0)), (ordinal, admitted_ms))
+        if len(named) > _MAX_SERIES:
+            del named[min(named, key=lambda each: named[each][1])]
+
+    def _reached_ms(self, now_ms: int) -> int:
+        """The end of the spans, but for time that only a clock which was ahead has counted."""
+        if self.through_ms <= now_ms + LEAP_MS:
+            return self.through_ms
+        return min((start for start, end in self.leaps if start <= now_ms < end), default=now_ms)
+
+    def _reopen_future(self, now_ms: int) -> None:
+        """The link can yet have orders in it. Spans cover it again, unless both ends restart."""
+        if (ms := self._reached_ms(now_ms)) < self.through_ms:
+            self.presumable = longest(self.presumable, within(self.covered, ms, NEVER))
+            self.covered, self.leaps = (within(at, -NEVER, ms) for at in (self.covered, self.leaps))
+
+    def close(self, link: str, node: str, at_ms: int) -> None:
+        """No end can count the link any more. So its records have a gap up to then, and end."""
+        if self.covered and not self.latest.is_removed:
+            at_ms = max(at_ms, self.through_ms + 1)
+            self.add_span(Span(link, at_ms, at_ms + 1, at_ms, [], True), node, at_ms // 1000)
+
     def add_old(self, old: OldUsage) -> None:
         whole, unread = _in_ms((old.covered,) if old.covered else ()), _in_ms(old.unread)
         self.covered = longest(self.covered, without(whole, unread))
@@ -114,8 +150,11 @@ class Known(Struct, array_like=True, tag=2):
         self.incomplete = widened(self.incomplete, _in_ms(old.lost))
         self.presumed = widened(self.presumed, _in_ms(old.presumed))
 
-    def join(self, twins: "Known") -> None:
+    def join(self, twins: "Known", now_s: int) -> None:
         """The store must already have the twin's counts."""
+        if self.covered and not twins.latest.is_removed:
+            twins._reopen_future(now_s * 1000)
+        self.leaps = fused(self.leaps + twins.leaps)[-_MAX_LEAPS:]
         self.covered = longest(self.covered, twins.covered)
         self.presumable = longest(self.presumable, twins.presumable)
         self.losses = widened(self.losses, twins.losses)
@@ -152,9 +191,13 @@ class Known(Struct, array_like=True, tag=2):
     @property
     def has_lost_start(self) -> bool:
         """Whether the link, when it seemed new, learnt of a history that this store never had."""
+        admissions = of_topic(self.reach, Topic.ADMISSIONS)
         return any(
-            (Topic.ADMISSIONS, lineage) not in self.reach and ms < self.began_ms + HOUR_MS
+            (Topic.ADMISSIONS, lineage) not in admissions
+            if lineage
+            else min(admissions.values(), default=NEVER) >= ms
             for (_, lineage), ms in of_topic(self.reach, Topic.LOSSES).items()
+            if ms < self.began_ms + HOUR_MS
         )
 
     def holes(self) -> tuple[Times, Times]:
@@ -199,7 +242,8 @@ class Known(Struct, array_like=True, tag=2):
         link, proof, is_removed = asked.link, asked.proof, self.latest.is_removed
         if is_removed and proof.get(link, 0) <= self.through_ms:
             return NEVER
-        reached = {link: self.through_ms}
+        is_heard = proof.get(link, NEVER) < NEVER
+        reached = {link: self.through_ms if is_heard else self._reached_ms(asked.now_ms)}
         for node in asked.refusing:
             latest = self.ends.get(node) or self.ends.get("") or Latest()
             reached[end_of(link, node)] = max(latest.refusals_ms, self.began_ms)

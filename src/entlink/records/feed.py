@@ -95,4 +95,4 @@ def take(writer: Writer, twins: Changes, repeats: Repeats | None = None) -> None
     writer.add_notes([(note[:4], tables.entries_of(note.data)) for note in notes])
     known = writer.known(note.link for note in spans)
     for note in spans:
-        known[note.link].join(decode_known(note.data))
+        known[note.link].join(decode_known(note.data), writer.now_s)

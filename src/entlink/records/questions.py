@@ -6,13 +6,15 @@ neither records nor other applications, and is told `is_busy` once its line no l
 
 from collections import defaultdict, deque
 
-from entlink.model.milestones import MAX_LOST_NAMES, Reach, Topic, beyond, latest_ms, name_digest
+from entlink.model.milestones import MAX_LOST_NAMES, Topic, beyond, latest_ms, name_digest
 from entlink.model.names import MADE_UP, ends_of
 from entlink.model.windows import MAX_WINDOWS, Window, news_among
 from entlink.records import listing, rows, tables
+from entlink.records.coverage import Known
 from entlink.records.former import decode_known
 from entlink.records.rows import FINISHED, LAPSED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store
+from entlink.records.watches import Watches
 from entlink.wire.recording import MAX_LINE_BYTES, AskName, AskOpen, Copies, Copy
 from entlink.wire.records import Record
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
@@ -26,8 +28,9 @@ _MAX_UNFINISHED = 1024
 
 
 class Questions:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, watches: Watches) -> None:
         self._store = store
+        self._watches = watches
         self._about_open: list[tuple[str, AskOpen]] = []
         self._lines: dict[tuple[str, str], deque[tuple[int, AskName]]] = {}
         """By node and application, in turn. With each question, the commit that it may wait for."""
@@ -80,7 +83,7 @@ class Questions:
             found = [_copy(row) for row in last if _may_have_run(row, since_ms)]
             needs = question.needs.items()
             is_behind = any(
-                beyond(need, self._reach(link), Topic.ADMISSIONS) for link, need in needs
+                beyond(need, self._known(link).reach, Topic.ADMISSIONS) for link, need in needs
             )
             answers.append((node, Copies(question.ref, found, is_behind=is_behind)))
             searches += _SEARCHES_A_QUESTION * (1 + len(needs)) + len(links[node])
@@ -94,9 +97,9 @@ class Questions:
                 links[end].append(link)
         return links
 
-    def _reach(self, link: str) -> Reach:
+    def _known(self, link: str) -> Known:
         found = self._store.db.find(tables.NOTES, [(tables.KNOWN, 0, link)])
-        return next((decode_known(tables.Note._make(note).data).reach for note in found), {})
+        return next((decode_known(tables.Note._make(note).data) for note in found), Known())
 
     def _unfinished(self, question: AskOpen, since_ms: int) -> list[Record]:
         where = f"WHERE link = ? AND {tables.UNFINISHED} ORDER BY phase, admitted_ms DESC"
@@ -133,10 +136,16 @@ class Questions:
         if question.reach is not None:
             kept = news_among(windows[question.link], {})
             answer.windows = tuple(sorted(kept, key=lambda each: each.end_ms)[-MAX_WINDOWS:])
-            answer.reach, since_ms = self._reach(question.link), now_s * 1000 - question.within_ms
+            known, since_ms = self._known(question.link), now_s * 1000 - question.within_ms
+            answer.reach = known.reach
+            answer.is_unbroken = self._watches.has_followed(question.link, now_s)
             answer.unfinished = self._unfinished(question, since_ms)
-            if lost := beyond(answer.reach, question.reach, Topic.ADMISSIONS):
-                answer.lost_names = self._lost_names(question.link, latest_ms(lost), since_ms)
+            lost_ms = latest_ms(beyond(known.reach, question.reach, Topic.ADMISSIONS))
+            for series, (ordinal, admitted_ms) in known.last_named.items():
+                if ordinal > question.ordinals.get(series, 0) and admitted_ms >= since_ms:
+                    answer.uncounted[series], lost_ms = ordinal, max(lost_ms, admitted_ms)
+            if lost_ms:
+                answer.lost_names = self._lost_names(question.link, lost_ms, since_ms)
         for order in question.orders:
             hour = NO_HOUR if order.hour is None else order.hour
             for row in self._store.named(order.name, [question.link]):

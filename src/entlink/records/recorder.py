@@ -14,14 +14,16 @@ from msgspec.structs import replace
 from entlink.model.milestones import Reach, joined
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
+from entlink.model.time import NEVER
 from entlink.records import counts, feed, rows, tables, upkeep
-from entlink.records.coverage import Known, end_of
+from entlink.records.coverage import LEAP_MS, Known, end_of
 from entlink.records.database import StoreError
 from entlink.records.questions import Questions
 from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, OPEN, Row
 from entlink.records.store import Store, Writer
 from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, WINDOWS, Entries, NoteKey
+from entlink.records.watches import Watches
 from entlink.wire import recording
 from entlink.wire.queries import Changes, GetChanges
 from entlink.wire.recording import (
@@ -62,7 +64,8 @@ class Recorder:
         self._lone: dict[str, dict[str, Span]] = {}  # by node and link
         self._repeats = Repeats()
         self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
-        self._questions = Questions(store)
+        self._watches = Watches()
+        self._questions = Questions(store, self._watches)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
         self._founded: dict[tuple[str, str], Founded] = {}  # by node and link
         self._name = ""
@@ -167,6 +170,14 @@ class Recorder:
                     known.is_from_start = True
         self._awaits_twin = False
 
+    def close_orphans(self, links: Collection[str], now_s: int, *, has_others: bool) -> None:
+        """Their nodes have left. Any other links must show that this clock is not ahead."""
+        if (shown_ms := self._watches.latest_ms(now_s)) or not has_others:
+            at_ms = min(now_s * 1000, shown_ms + LEAP_MS if shown_ms else NEVER)
+            with self.store.writing(now_s) as writer:
+                for link, known in writer.known(self.store.known().keys() & links).items():
+                    known.close(link, "", at_ms)
+
     def keep_house(self, now_s: int) -> bool:
         """Call it every few seconds, and again soon if it returns true."""
         return upkeep.keep_house(self.store, now_s)
@@ -217,16 +228,20 @@ class Recorder:
                 for node, each in spans:
                     if isinstance(each, OldUsage):
                         known[each.link].add_old(each)
+                    elif each.is_last_resort:
+                        known[each.link].close(each.link, node, min(each.since_ms, now_s * 1000))
                     elif self._add_span(known[each.link], node, each, now_s):
                         notes += counts.notes_of(each.link, each.counts)
                 writer.add_notes(notes)
                 known = writer.known(link for link, _ in reached)
                 for link, reach in reached:
+                    self._watches.note_reach(link, reach, known[link].reach, now_s)
                     known[link].reach = joined(known[link].reach, reach)
                 yield writer
         except BaseException:
             self._repeats, self._lone, self._answered = Repeats(), {}, {}
             self._unconfirmed.clear()
+            self._watches.forget()
             raise
 
     def _add_span(self, known: Known, node: str, span: Span, now_s: int) -> bool:
@@ -239,11 +254,13 @@ class Recorder:
         if not span.needs_belief:
             known.chains[connection] = span.until_ms
         taken = known.add_span(span, node, now_s)
+        self._watches.note_span(span.link, span.until_ms, now_s)
         known.is_from_start |= span.is_from_start or not self._awaits_twin
         if known.is_from_start and not span.is_from_start and known.began_ms == span.began_ms:
             self._founded[node, span.link] = Founded(span.link, span.began_ms)
+        is_cut = span.until_ms > taken.until_ms + LEAP_MS  # It then proves nothing of the rest.
         for key, ms in (span.link, taken.until_ms), (end_of(span.link, node), taken.refusals_ms):
-            if span.hurry > self._answered.get(key, (0, 0))[0]:
+            if not is_cut and span.hurry > self._answered.get(key, (0, 0))[0]:
                 self._answered[key] = span.hurry, ms
         return True
 

@@ -3,21 +3,23 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from operator import attrgetter
 from typing import Self
 
-from entlink.model.names import may_name_an_order, origin_of
+from entlink.model.names import MADE_UP, may_name_an_order, origin_of
 from entlink.records import sums, tables, wholeness
 from entlink.records.continuity import Continuity
 from entlink.records.coverage import RECALLED_MS, Known
 from entlink.records.database import Database, StoreError, Values, marks
 from entlink.records.former import decode_known
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase, named
-from entlink.records.rows import LAPSED, OPEN, Row
+from entlink.records.rows import LAPSED, OPEN, Row, number_in
 from entlink.records.sqlite import Sqlite
 from entlink.records.stretches import widened
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
 from entlink.records.urls import without_password
 from entlink.wire.queries import Party
+from entlink.wire.records import STAMP_BITS
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
@@ -144,7 +146,7 @@ class Writer:
         self.counts = store.counts()
         self._counts_before = self.counts.copy()
         self.counts["version"] = tables.VERSION
-        self._now_s = now_s
+        self.now_s = now_s
         self._memory = memory
         if memory.as_of != self.counts["changes"] or len(memory.notes) > _REMEMBERED_NOTES:
             memory.known, memory.notes = {}, {}
@@ -163,8 +165,12 @@ class Writer:
     def add_rows(self, draft: Draft) -> None:
         known = self.known(row.link for row in draft.copies)
         for row in draft.copies:
-            if self._now_s * 1000 - RECALLED_MS < row.admitted_ms < known[row.link].first_ms:
+            if self.now_s * 1000 - RECALLED_MS < row.admitted_ms < known[row.link].first_ms:
                 known[row.link].first_ms = row.admitted_ms
+        own = (row for row in draft.copies if MADE_UP not in row.name)
+        named = {(r.link, r.opened >> STAMP_BITS): r for r in sorted(own, key=attrgetter("opened"))}
+        for row in named.values():
+            known[row.link].note_named(*number_in(row.request), row.admitted_ms)
         changes = draft.final(self.db, self.counts["changes"])
         if outdated := {*sums.outdated(self.db, (row for before, row in changes if not before))}:
             changes = [change for change in changes if change[1] not in outdated]
@@ -210,7 +216,7 @@ class Writer:
         self.db.put(NOTES, self._numbered((KNOWN, 0, link, "", data, 0) for link, data in changed))
         remembered |= now
         days = sorted({hour // HOURS_A_DAY for hour, _ in self._stale})
-        self.db.put(tables.DAYS, [(day, self._now_s) for day in days], replaces=False)
+        self.db.put(tables.DAYS, [(day, self.now_s) for day in days], replaces=False)
         self.db.put(tables.STALE, [(*each, 0) for each in sorted(self._stale)], replaces=False)
         wholeness.note_filled(self.db, self.counts)
         if dict(self.counts) != dict(self._counts_before):

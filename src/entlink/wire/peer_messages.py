@@ -56,6 +56,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """It may have orders of another history that the peer lacks, whatever its marks say."""
     saw_founding: bool = False
     """It knows that the link had no order before both ends last started together."""
+    was_emptied: bool = False
+    """It knows that its disk was replaced, and so that it need not be a new link's."""
 
 
 class Shelved(Struct, frozen=True, array_like=True, tag=63):

@@ -178,6 +178,8 @@ class Span(Struct, frozen=True, array_like=True):
     """Unless it is 0, `counts` has only what has changed since the span with this `until_ms`."""
     is_from_start: bool = False
     """The end is sure that the link had no order before `began_ms`."""
+    is_last_resort: bool = False
+    """No disk that can count the link is left. It closes only the spans that no other has."""
 
     @property
     def needs_belief(self) -> bool:
@@ -253,6 +255,10 @@ class Copies(_Message):
     """The store lacks milestones that `AskName` needs, so it may lack the order too."""
     is_filling: bool = False
     """That is why it `is_busy`. It then counts as a store that is away."""
+    is_unbroken: bool = False
+    """Its recorder has followed the link ever since its disks were whole, so `reach` is all."""
+    uncounted: dict[int, int] = {}
+    """By series, a later order than `ordinals` has. A row comes seconds before its milestone."""
 
 
 class Reply(_Message):

@@ -91,9 +91,10 @@ class HubProcess(NodeProcess):
         self.pause()  # No worker takes a turn until all have started.
         for worker in self.workers:
             worker.is_restored |= self.is_restored
-            worker.is_unstarted = self.is_unstarted
+            worker.is_unstarted, worker.has_run = self.is_unstarted, self.has_run
             worker.start()
         self.is_restored = self.is_unstarted = False
+        self.has_run = True
         if all(worker.alive for worker in self.workers):
             for worker in self.workers:
                 worker.join()

@@ -60,6 +60,8 @@ class NodeProcess(Process):
         """The mark that `entlink restore` leaves for the next start."""
         self.is_unstarted = True
         """The note that `entlink init` leaves for the first start."""
+        self.has_run = False
+        """Whether its folder shows an earlier start. A host that is set up again has lost that."""
         self.is_supervised = True
         """Whether a supervisor with take-over vouches for a clean stop, as well as the folder."""
         self.ticket_notes = TicketNotes([0] * _NOTE_WORDS)
@@ -202,8 +204,9 @@ class NodeProcess(Process):
 
     def _boot(self) -> None:
         config, mark, self._last_mark = self.placement.of_node(self.config), self._last_mark, ""
-        config = replace(config, start=config.start._replace(is_first=self.is_unstarted))
-        self.is_unstarted = False
+        is_emptied = self.has_run and self.disk.is_empty
+        start = config.start._replace(is_first=self.is_unstarted, is_emptied=is_emptied)
+        config, self.is_unstarted, self.has_run = replace(config, start=start), False, True
         self._note_sharing(config.reserve)
         try:
             self.node = self._open_node(config)

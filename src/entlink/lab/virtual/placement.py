@@ -15,6 +15,8 @@ class Placement(Struct, frozen=True):
     """For each part that has moved, the address of each of its incarnations."""
     founders: dict[str, tuple[int, int]] = {}
     """For each link that the operator has vouched for."""
+    first_ends: dict[str, tuple[int, int]] = {}
+    """For each link that was made after one of its nodes had moved."""
     revived: dict[str, dict[str, int]] = {}
     """By node and link, the incarnation that a node counts as after its return."""
 
@@ -56,12 +58,15 @@ class Placement(Struct, frozen=True):
         ends = self.incarnation(node), self.incarnation(end.peer)
         counted = self.counted(link, node), self.counted(link, end.peer)
         revived = None if counted == (ends[0].number, ends[1].number) else counted
+        are_first = self.first_ends.get(link, (0, 0)) == self.counted_ends(link)
         return replace(
             end,
             peer_address=self._address(end.peer, end.peer_address),
             station_address=self._address(station.part, end.station_address),
             device_address=self._address(station.part, end.device_address),
-            parties=LinkParties(*ends, station, station, are_founders, revived),
+            parties=LinkParties(
+                *ends, station, station, are_founders, revived, are_first_ends=are_first
+            ),
         )
 
     def _address(self, part: str, first: Address) -> Address:

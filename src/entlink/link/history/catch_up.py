@@ -66,7 +66,9 @@ class CatchUp:
         restarted: bool,
         since_cold_ns: int = NEVER,
         saw_founding: bool = False,
+        was_emptied: bool = False,
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
+        are_first_ends: bool = True,
         may_serve: bool = True,
         is_current: bool = False,
         follows_stop: bool = False,
@@ -89,6 +91,7 @@ class CatchUp:
         self._channel = channel
         self._save = save
         self._paired = paired
+        self._are_first_ends = are_first_ends
         self._theirs: Summary | None = None
         self._they_are_behind = False
         self._they_are_left = False
@@ -122,6 +125,7 @@ class CatchUp:
             counts=book.counting.with_open(()),
             owes_archive=book.owes_archive,
             saw_founding=saw_founding,
+            was_emptied=was_emptied or book.lacks.is_restored,
         )
         channel.send(self._mine)
 
@@ -137,11 +141,14 @@ class CatchUp:
 
     @property
     def has_lost_history(self) -> bool:
-        """Two empty disks may also be those of a new link, unless an end has been elsewhere."""
+        """Two empty disks are a new link's, unless it has had other ends, or other disks."""
         mine, theirs = self._mine, self._theirs
         if theirs is None or not (self.cold and mine.is_restored and theirs.is_restored):
             return self.has_lost_archive
-        return bool(mine.marks.epoch or theirs.marks.epoch or self._paired != Paired())
+        if mine.marks.epoch or theirs.marks.epoch or not self._are_first_ends:
+            return True
+        is_new = mine.saw_founding or theirs.saw_founding
+        return (mine.was_emptied or theirs.was_emptied) and not is_new
 
     def receive(self, message: Summary | ArchiveBacklog | Merged) -> None:
         match message:

@@ -128,8 +128,8 @@ class Replica:
         """When both ends last restarted together. Earlier orders may have left no trace."""
         self.saw_founding = False
         """Whether the link had no order before then, as an end or all stores can tell."""
-        self.lost_at = -NEVER
-        """When this end last learnt that neither disk has some of the link's finished orders."""
+        self.was_emptied = False
+        """Whether the node has started on an empty disk, although it had run here before."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
         self.peer_leeway_ns = 0
@@ -232,7 +232,9 @@ class Replica:
                 restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
                 saw_founding=self.saw_founding,
+                was_emptied=self.was_emptied,
                 paired=self._succession.paired,
+                are_first_ends=self._succession.config.parties.are_first_ends,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
                 is_current=self.has_had_history,
                 follows_stop=self._succession.follows_stop,

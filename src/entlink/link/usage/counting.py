@@ -25,6 +25,8 @@ class Counting:
         """Those of the filed orders."""
         self.last: Record | None = None
         """The last order that this process has admitted."""
+        self.refusals = 0
+        """How many this process has counted."""
 
     def number(self, record: Record) -> None:
         """The lead calls this for each new order, before anybody else has it."""
@@ -58,6 +60,7 @@ class Counting:
 
     def refused(self, hour: int, run: int, more: int) -> None:
         refused = self.counts.refused
+        self.refusals += more
         refused[hour, run] = refused.get((hour, run), 0) + more
         self._trim()
 

@@ -32,6 +32,8 @@ from entlink.wire.records import Counts, Record
 from entlink.wire.usage import HOUR_MS
 
 IDLE_MARK_NS = 60 * SECOND
+_BUSY_MARK_NS = 5 * SECOND
+"""A lead that has news marks more often than this."""
 _MAX_UNSAFE = 8
 _PASSAGE_MS = 1000
 """The lead's time has surely once reached the follower within this."""
@@ -113,6 +115,8 @@ class Coverage:
         self.unsafe: deque[_Copies] = deque()
         self.is_removed = False
         """Whether the node's files lack the link."""
+        self.has_no_counts = False
+        """Whether the peer has left the network, and this disk is empty or a backup."""
         self._replica, self._book = replica, replica.book
         self._milestones = milestones
         self._channel = channel
@@ -121,6 +125,7 @@ class Coverage:
         self._time_ms = time_ms
         self._marked_at = self._asked_at = -NEVER
         self._marked_changes = (0, 0), 0
+        self._shared_refusals = 0  # of `Counting.refusals`, with the peer
         self._owes_mark = False
         self._has_skipped = True  # whether any news has gone uncopied since the last mark
         self._offset_ms = -NEVER  # of the lead's calendar from this node's clock, at most
@@ -199,7 +204,10 @@ class Coverage:
         """Returns whether the link may have something to send."""
         if self._news:
             self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
-        is_busy = self._changes() != self._marked_changes
+        has_refused = self._book.counting.refusals != self._shared_refusals and self._is_paired(now)
+        if has_refused and not self._book.leads and now - self._marked_at > _BUSY_MARK_NS:
+            self._channel.send(WantMark(now))  # Its counts reach the lead with its echo.
+        is_busy = has_refused or self._changes() != self._marked_changes
         has_jumped = (
             self._book.leads and abs(self._time_ms(now) - self.latest_ms(now)) > _TOLERANCE_MS
         )
@@ -241,7 +249,9 @@ class Coverage:
         if marked.refused:
             self._book.counting.merge(Counts(refused=marked.refused))
         if not self._book.leads:
-            self._channel.send(replace(marked, refused=self._refused(marked.ms)), Pace(marked.pace))
+            self._channel.send(
+                replace(marked, refused=self._share_refusals(marked.ms)), Pace(marked.pace)
+            )
             self._lead_offset_ms = marked.ms - now // MS
             if marked.pace == Pace.LATER:
                 self._milestones.sync_soon(now)
@@ -262,14 +272,15 @@ class Coverage:
         is_urgent = pace is Pace.URGENT
         has_milestone = self._milestones.precede_mark(now, is_urgent=is_urgent)
         echo = Pace.LATER if has_milestone and not is_urgent else pace  # It rides on `Synced`.
-        self._channel.send(Marked(ms, self._asked_at, echo, self._refused(ms)), pace)
+        self._channel.send(Marked(ms, self._asked_at, echo, self._share_refusals(ms)), pace)
         if echo is Pace.LATER:
             self._milestones.sync_soon(now)
         self._take(Mark(ms, now, is_urgent, is_echoed=False), 0, now)
         return True
 
-    def _refused(self, ms: int) -> dict[tuple[int, int], int]:
+    def _share_refusals(self, ms: int) -> dict[tuple[int, int], int]:
         """The peer keeps the latest counts too, so that a lost disk hides no missing refusal."""
+        self._shared_refusals = self._book.counting.refusals
         refused, since = self._book.counting.counts.refused, ms // HOUR_MS - 1
         return {key: count for key, count in refused.items() if key[0] >= since}
 

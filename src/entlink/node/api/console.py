@@ -42,7 +42,7 @@ class Console:
         self._host = host
         self._roll_call = RollCall(links)
         self._started_at = started_at
-        is_clean, unplanned, _ = clients.config.start
+        is_clean, unplanned, *_ = clients.config.start
         self._starts = {"clean_starts": int(is_clean), "unplanned_starts": unplanned}
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 

@@ -148,7 +148,7 @@ def _is_unknown(links: NodeLinks, found: Status | Error) -> bool:
     if isinstance(found, Error) or found.state != "unknown":
         return False
     link = links.by_peer.get(found.peer or "")
-    return not found.refusal or bool(link and link.end.third_copy.has_lost_orders)
+    return not found.refusal or bool(link and link.end.third_copy.lost.exist)
 
 
 def _opened(record: Record) -> int:

@@ -50,8 +50,8 @@ class Ordering:
         elif links.unverified or links.copying:
             peers = links.peers_that_may_have(name).union(unchecked)
             unchecked = tuple(sorted(peers - {request.peer}))
-        may_be_lost = end.third_copy.has_lost_orders and not is_made_up
-        if may_be_lost and end.third_copy.may_repeat_unseen(now):
+        may_be_lost = end.third_copy.lost.exist and not is_made_up
+        if may_be_lost and end.third_copy.lost.may_repeat_unseen(now):
             unchecked = tuple(sorted({*unchecked, request.peer}))
         if withheld := request.withheld or 0:
             link.tally.count_withheld(connection, ticket, withheld, now)
@@ -76,7 +76,7 @@ class Ordering:
         ):
             # Two lost disks may have had the first try, so any answer could contradict them.
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
-        elif may_be_lost and end.third_copy.may_have_lost(name):
+        elif may_be_lost and end.third_copy.lost.may_include(name):
             answer_repeat(links, self._clients, link, connection, request, ticket, now)
         elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
@@ -97,7 +97,7 @@ class Ordering:
         elif is_made_up and not _may_make_up(connection, request):
             refuse_id(link, connection, ticket, now)
         elif (unchecked and request.unique_id) or (
-            may_be_lost and end.third_copy.awaits_lost_names(now)
+            may_be_lost and end.third_copy.lost.await_names(now)
         ):
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):

@@ -54,28 +54,25 @@ def ask_stores(
         then(None, False, now)
         return
     ends = [link.end for link in links if origin_of(name) in (node, link.end.config.peer)]
-    lossy = (end for end in ends if end.third_copy.lost_admissions(now))
-    needs = {end.link: end.third_copy.needs_of_store(now) for end in lossy}
-    may_have_lost = any(
-        end.replica.lost_at > since
-        or end.link in needs
-        or (end.config.is_peer_gone and not end.book.epoch)
+    lossy = (end for end in ends if end.third_copy.lost.are_recent(now))
+    bounds = {end.link: end.third_copy.lost.needs_of_store(now) for end in lossy}
+    needs = {link: bound or {} for link, bound in bounds.items()}
+    # If no store need have the lost orders yet, any of them may be the one that has.
+    needs_all = not all(bounds.values()) or any(
+        (end.config.is_peer_gone and not end.book.epoch)
         or (end.replica.cold_at > since and end.third_copy.is_unwitnessed)
         for end in ends
+        if end.link not in bounds
     )
-    if may_have_lost:
-        # If no store need have the lost orders yet, any of them may be the one that has.
-        needs = needs if any(needs.values()) else {}
-    else:
-        # Two old disks may lack a billed ticket. Any store will do, as a doubt denies nothing.
-        needs = {end.link: {} for end in ends if end.tickets.doubt_of(name)}
-        may_have_lost = bool(needs)
+    # Two old disks may lack a billed ticket. Any store will do, as a doubt denies nothing.
+    needs = {end.link: {} for end in ends if end.tickets.doubt_of(name)} | needs
 
     def answered(found: Found, now: int) -> None:
         last = _last(clients, connection, peer, found.copies) if found.copies else None
         then(last, not found.is_whole, now)
 
-    links.recording.find(name, connection.app, answered, now, needs if may_have_lost else None)
+    wanted = needs if needs or needs_all else None
+    links.recording.find(name, connection.app, answered, now, wanted, needs_all=needs_all)
 
 
 def status_of(node: str, recalled: Recalled, ref: int | None) -> Status:

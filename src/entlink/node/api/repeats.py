@@ -30,7 +30,7 @@ def answer_repeat(
         if found is None or found.state == "running":
             may_exist = found is not None or is_unsure
             if not may_exist:  # It has expired, so the next try is a new order.
-                link.end.third_copy.note_unused(name)
+                link.end.third_copy.lost.note_unused(name)
             refuse_id(link, connection, ticket, now, Reason.CATCHING_UP, is_in_doubt=may_exist)
         elif not is_same_order(found.order.record.ticket, _as_stored(ticket, found)):
             refuse_id(link, connection, ticket, now)

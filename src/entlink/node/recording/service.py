@@ -279,11 +279,13 @@ class Recording:
         then: Callable[[Found, int], None],
         now: int,
         needs: dict[str, Reach] | None,
+        *,
+        needs_all: bool,
     ) -> None:
         """As `ask`, but for the last orders of this name that the stores have.
 
         With `needs`, orders may be lost. Then only a store that has those milestones can rule one
-        out, or all stores together if there are none. So it awaits any that have yet to come.
+        out, and with `needs_all` only all together. So it awaits any that have yet to come.
         """
         said: list[Copies] = []
 
@@ -293,10 +295,9 @@ class Recording:
             own = [c for each in answers for c in each.found if self.has_link(c.link)]
             if needs is None:
                 is_whole = bool(answers) or all(each.is_filling for each in said)
-            elif needs:
-                is_whole = any(not each.is_behind for each in answers)
             else:
-                is_whole = len(answers) >= len(self._stores)
+                are_enough = not needs_all or len(answers) >= len(self._stores)
+                is_whole = are_enough and any(not each.is_behind for each in answers)
             if is_last or (own and needs is None):
                 self._questions.withdraw(question.ref)
                 then(Found(own, is_whole), now)

@@ -17,7 +17,7 @@ from entlink.model.milestones import Reach
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import Spool
 from entlink.wire.notes import parts_of
-from entlink.wire.recording import MAX_UNCONFIRMED_BYTES, Batch, Hurried, WindowNote
+from entlink.wire.recording import MAX_UNCONFIRMED_BYTES, Batch, Hurried, Span, WindowNote
 from entlink.wire.records import WindowsChanged
 
 BATCH_BYTES = 32 << 10
@@ -42,6 +42,7 @@ class _Sent:
     """The last `Hurry` that a mark has followed."""
     told: Told = field(default_factory=Told)
     has_windows: bool = False
+    has_last_resort: bool = False
     reach: Reach | None = None
 
 
@@ -173,6 +174,9 @@ class Shipment:
                 self._add_hurried(batch, end, sent, now)
             if end.coverage.mark is not sent.mark:
                 size += self._add_span(batch, end, sent, now)
+            if end.coverage.has_no_counts and not sent.has_last_resort:
+                sent.has_last_resort, ms = True, end.time_ms(now)
+                batch.spans.append(Span(link, ms, ms, ms, [], is_removed=True, is_last_resort=True))
             if end.milestones.safe is not sent.reach and end.book.covered.began_ms < NEVER:
                 size += self._add_reach(batch, end, sent)
         return size

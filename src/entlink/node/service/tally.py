@@ -149,10 +149,10 @@ class Tally:
 
     def _may_lack(self, name: str, now: int, *, is_cut_off: bool) -> bool:
         """Whether there may be an order of this name that this end cannot answer for."""
-        book, third_copy = self._end.book, self._end.third_copy
+        book, lost = self._end.book, self._end.third_copy.lost
         if not self._end.replica.caught_up or book.may_lack(name):
             return True
-        may_be_lost = third_copy.has_lost_orders and third_copy.may_be_in_use(name, now)
+        may_be_lost = lost.exist and lost.may_use(name, now)
         return (is_cut_off or book.has_gaps or may_be_lost) and not book.has(name)
 
     def count_withheld(

@@ -223,11 +223,12 @@ def link_parties(network: Network, link: str, node: str) -> LinkParties:
     counted = (lead, follower) if node < peer else (follower, lead)
     revived = None if counted == (ends[0].number, ends[1].number) else counted
     if (entry := network.links.get(link)) is None:
-        return LinkParties(*ends, revived=revived)
+        return LinkParties(*ends, revived=revived, are_first_ends=not (lead or follower))
     station = network.incarnation(entry.station)
     device = network.incarnation(entry.devices.get(node, entry.station))
     are_founders, lost_hosts = entry.founders == (lead, follower), network.lost_hosts_of(link)
-    return LinkParties(*ends, station, device, are_founders, revived, lost_hosts)
+    parties = LinkParties(*ends, station, device, are_founders, revived, lost_hosts)
+    return replace(parties, are_first_ends=entry.first_ends == (lead, follower))
 
 
 def station_configs(

@@ -22,7 +22,9 @@ _GREETINGS = 3
 
 
 @contextmanager
-def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator[Start]:
+def noting_start(
+    layout: Layout, node: str, ledgers: Iterable[Path], *, is_empty: bool
+) -> Iterator[Start]:
     """`ledgers` are those of the last run, which may have had other workers.
 
     A start that fails is not counted, and leaves the marks of a clean stop as they were.
@@ -31,7 +33,8 @@ def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator
     is_clean = all(map(os.path.exists, marks))
     with suppress(OSError, ValueError):
         count = int(layout.unplanned_starts(node).read_text())
-    yield Start(is_clean, count + (not is_clean), _use_up(layout.first_start(node)))
+    is_first = _use_up(layout.first_start(node))
+    yield Start(is_clean, count + (not is_clean), is_first, is_empty and count > 0)
     for mark in marks:
         with suppress(OSError):
             mark.unlink()

@@ -38,7 +38,6 @@ from entlink.wire.queries import (
     Question,
     UsageAnswer,
 )
-from entlink.wire.recording import Span
 
 REOPEN_S = 0.1, 5
 """The pause doubles within these bounds."""
@@ -174,19 +173,15 @@ class Service:
     async def _close_orphans(self, following: Following) -> None:
         """Once both its nodes have left, a link's records have a gap up to now, and then end."""
 
-        def close(links: list[str], core: Recorder) -> None:
-            with core.store.writing(now := now_s()) as writer:
-                for link, known in writer.known(core.store.known().keys() & links).items():
-                    if known.covered and not known.latest.is_removed:
-                        at_ms = max(1000 * now, known.through_ms + 1)
-                        known.add_span(Span(link, at_ms, at_ms + 1, at_ms, [], True), "", now)
+        def close(links: list[str], has_others: bool, core: Recorder) -> None:
+            core.close_orphans(links, now_s(), has_others=has_others)
 
         while True:
             await asyncio.sleep(ORPHANS_EVERY_S)
             network = self.settings.network
             links = [n for n in network.removals if network.nodes.keys().isdisjoint(ends_of(n))]
             if links and not following.is_filling:
-                await self.keeper.call(partial(close, links))
+                await self.keeper.call(partial(close, links, bool(network.links)))
 
     def health(self) -> Health:
         trouble, aside = self.keeper.stuck or self.keeper.failure, self.keeper.place.damaged_file

@@ -16,6 +16,7 @@ from entlink.runtime.workers import count, ledgers
 from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
 from entlink.storage.interface import DiskError
+from entlink.system.paths import matching
 from entlink.upgrade.folder import convert_folder
 
 log = logging.getLogger(__name__)
@@ -27,7 +28,7 @@ def start_node(
     settings, folder = read_node_settings(layout, name), layout.node_disk(name)
     cpus = count.usable_cpus(is_supervised=is_supervised)
     try:
-        former_homes = ledgers.homes_in(folder)
+        former_homes, is_empty = ledgers.homes_in(folder), not matching(folder, "*")
         _prepare(folder, settings, cpus)
         homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
@@ -35,7 +36,7 @@ def start_node(
     since = options.baton.unused_since or settings.network.revision.number
     stops = tuple(name_of_stop(layout.clean_stop(name, home)) for home in former_homes)
     baton = options.baton._replace(unused_since=since, stops=stops)
-    with noting_start(layout, name, former_homes) as start:
+    with noting_start(layout, name, former_homes, is_empty=is_empty) as start:
         settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
         if len(homes) == 1:
             return NodeHost(loop, layout, settings, homes[0], options.machine)

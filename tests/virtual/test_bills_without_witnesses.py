@@ -1,8 +1,11 @@
-"""Figures that are short, and are called `complete` even so. Each is a known issue."""
+"""Figures that lose their counts too. Those that fail are limits, as nothing is left to tell."""
+
+import pytest
 
 from entlink.lab.virtual.bills import bill, proof_of
 from entlink.wire.queries import GetLevels
 from tests.support.bills import DAY_NS, agreed, fulfil, recorded_cluster, step_clocks
+from tests.support.disks import ENDS
 from tests.support.open_bugs import fails_if
 from tests.virtual.test_open_reports import TOO_GOOD
 from tests.virtual.test_usage_proofs import restart_both, unsupervised
@@ -14,8 +17,7 @@ def assert_whole_or_in_doubt(cluster, orders):
     assert billed == orders or found.links["a:b"].state != "complete"
 
 
-@fails_if("station_restarts", "the link then seems to be a new one")
-def test_a_bill_shows_that_both_disks_were_lost(station_restarts):
+def lose_every_copy(*, station_restarts, are_hosts_new):
     cluster = recorded_cluster()
     fulfil(cluster, 2)
     agreed(cluster)
@@ -24,11 +26,25 @@ def test_a_bill_shows_that_both_disks_were_lost(station_restarts):
     recorder.replace_store()
     if station_restarts:
         cluster.inject("kill_station", "a:b", for_s=0.1)
+    for node in cluster.nodes.values():
+        node.has_run = not are_hosts_new
     restart_both(cluster, "wipe", "wipe")
     cluster.run(2)
     recorder.revive()
     cluster.run(0.5)
     fulfil(cluster)
+    return cluster
+
+
+@pytest.mark.parametrize("station_restarts", [False, True])
+def test_a_bill_shows_that_both_disks_were_lost(station_restarts):
+    cluster = lose_every_copy(station_restarts=station_restarts, are_hosts_new=False)
+    assert_whole_or_in_doubt(cluster, 3)
+
+
+@fails_if("station_restarts", "the link is then a new one in every way")
+def test_a_bill_shows_that_both_hosts_were_set_up_again(station_restarts):
+    cluster = lose_every_copy(station_restarts=station_restarts, are_hosts_new=True)
     assert_whole_or_in_doubt(cluster, 3)
 
 
@@ -55,18 +71,20 @@ def test_a_bill_shows_that_both_machines_went_back_to_a_clean_stop(station_resta
     assert_whole_or_in_doubt(cluster, 2)
 
 
+@ENDS
 @fails_if("is_unheard", "nobody else has heard of the refusal")
-def test_levels_show_that_a_disk_was_lost_with_a_refusal(is_unheard):
+def test_levels_show_that_a_disk_was_lost_with_a_refusal(is_unheard, requester, receiver):
     cluster = recorded_cluster()
     fulfil(cluster)
     agreed(cluster)
     (recorder,) = cluster.recorders
     recorder.kill()
-    cluster.app("a").order("b", TOO_GOOD)
-    cluster.run(0.1 if is_unheard else 70)
-    cluster.inject("wipe", "a", for_s=0.1)
+    cluster.run(10)
+    cluster.app(requester).order(receiver, TOO_GOOD)
+    cluster.run(0.1 if is_unheard else 7)
+    cluster.inject("wipe", requester, for_s=0.1)
     cluster.run(1)
     recorder.revive()
     cluster.run(1)
-    (level,) = recorder.ask(GetLevels(), proof_of(cluster)).levels
-    assert level.refused == 1 or level.state != "complete"
+    levels = recorder.ask(GetLevels(), proof_of(cluster)).levels
+    assert any(level.refused == 1 or level.state != "complete" for level in levels)
