@@ -19,10 +19,6 @@ def test_an_order_that_a_removed_link_refused_is_never_unconfirmed():
     assert_never("needless_unconfirmed", "overdue", 1000026671)
 
 
-def test_a_client_that_sends_its_order_again_to_old_disks_learns_its_outcome():
-    assert_never("no_outcome", "mixed", 1000065291)
-
-
 def test_links_serve_soon_after_a_reload_during_a_cut():
     assert_never("slow_recovery", "waits", 1000055043, split=True)
 

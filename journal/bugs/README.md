@@ -1261,3 +1261,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A removed link's bill stayed unverified if its last end had lost its disk](last-end-of-a-removed-link-is-empty.md)
 - [An edit succeeded although a node served as before](edit-succeeds-before-its-reload.md)
 - [A backup of the first folder replaced secrets that had been added](backup-replaces-added-secrets.md)
+- [A further standby locked credentials out](further-standby-locks-out.md)
+- [A client took its own order for another's](question-taken-for-an-answer.md)
+- [A young link's look-ups needed both stores after a power cut](young-link-needs-both-stores.md)

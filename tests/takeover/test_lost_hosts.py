@@ -1,6 +1,7 @@
 """A host is lost, and its parts serve elsewhere with no operator."""
 
 import os
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -192,12 +193,23 @@ def test_a_network_with_one_standby_gets_a_second_and_needs_it(make_site, capsys
     await_link(site.first, "a", "b")
 
 
-@fails_if("gets_another", "its certificate is replaced, and neither side keeps the former one")
-def test_a_further_standby_locks_out_no_credential(make_site, gets_another):
+def test_a_further_standby_locks_out_no_credential(make_site, tmp_path):
     site = make_site(standbys=1)
     await_link(site.first, "a", "b")
-    assert command(site.first, "takeover", "setup", "--survive", 1 + gets_another) == 0
-    assert site.report("a")
+    former = shutil.copy(rewritten := site.first.credential("a", "alice"), tmp_path)
+
+    def assert_both_connect():
+        for credential in former, rewritten:
+            with Client(credential, timeout_s=PATIENCE_S) as alice:
+                assert alice.links()
+
+    assert command(site.first, "takeover", "setup", "--survive", 2) == 0
+    assert_both_connect()
+    site.export(*site.running)
+    site.await_reports(lambda report: not (report.lacks or report.lagging))
+    assert_both_connect()
+    assert command(site.first, "move", "a", "--to", site.latest.nodes["a"].standbys[-1]) == 0
+    await_link(site.first, "a", "b")
 
 
 def test_a_node_moves_to_its_second_standby_with_no_export(site):

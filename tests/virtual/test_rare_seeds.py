@@ -9,7 +9,14 @@ from entlink.lab.virtual.search.trial import run_case
 
 @pytest.mark.parametrize(
     ("seed", "draw", "split"),
-    [(400038458, "turmoil", False), (600039414, "hosts", True), (91500692, "turmoil", True)],
+    [
+        (400038458, "turmoil", False),
+        (600039414, "hosts", True),
+        (91500692, "turmoil", True),
+        (1000065291, "mixed", False),
+        (910237, "seals", False),
+        (46, "seals", False),
+    ],
 )
 def test_a_seed_that_seldom_failed_breaks_no_promise(seed, draw, split):
     case = case_of(seed, draw, split)

@@ -88,7 +88,7 @@ class ThirdCopy:
     def is_unwitnessed(self) -> bool:
         """Whether both ends have restarted in a history of which no witness has spoken since."""
         stores = self._stores
-        if stores.is_whole or stores.knows_past or self._milestones.has_station_outlived_ends:
+        if stores.have_seen_all or stores.knows_past or self._milestones.has_station_outlived_ends:
             return False
         return stores.has_past(self._book.reach) or not self._replica.saw_founding
 

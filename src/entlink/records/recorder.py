@@ -253,8 +253,8 @@ class Recorder:
             raise StoreError(self.store.db.place, f"it has lost what {node} had sent")
         if not span.needs_belief:
             known.chains[connection] = span.until_ms
+        self._watches.note_span(span, now_s, is_first=not known.covered)
         taken = known.add_span(span, node, now_s)
-        self._watches.note_span(span.link, span.until_ms, now_s)
         known.is_from_start |= span.is_from_start or not self._awaits_twin
         if known.is_from_start and not span.is_from_start and known.began_ms == span.began_ms:
             self._founded[node, span.link] = Founded(span.link, span.began_ms)

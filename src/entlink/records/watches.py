@@ -5,6 +5,7 @@ link every few seconds, since a time at which the link's disks were whole.
 """
 
 from entlink.model.milestones import Reach, Topic, beyond, unbounded
+from entlink.wire.recording import Span
 
 LONGEST_SILENCE_S = 15
 """A busy link sends a span every 4 s. The rest allows for a restart of its ends."""
@@ -27,7 +28,10 @@ class Watches:
         fresh = (ms for link, ms in self._until_ms.items() if self._is_fresh(link, now_s))
         return max(fresh, default=0)
 
-    def note_span(self, link: str, until_ms: int, now_s: int) -> None:
+    def note_span(self, span: Span, now_s: int, *, is_first: bool) -> None:
+        link, until_ms = span.link, span.until_ms
+        if is_first and span.is_from_start and until_ms - span.began_ms < 1000 * _BUFFERED_S:
+            self._unbroken.add(link)  # A new link's disks are whole.
         if link in self._heard_s and not self._is_fresh(link, now_s):
             self._unbroken.discard(link)
             self._resumed_s[link] = now_s

@@ -106,10 +106,6 @@ class MemoryDisk:
         for file in self._files.values():
             file.crash(rng)
 
-    @property
-    def is_empty(self) -> bool:
-        return not self._files
-
     def snapshot(self) -> Snapshot:
         return {name: bytes(file.durable) for name, file in self._files.items()}
 

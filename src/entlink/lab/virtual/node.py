@@ -204,7 +204,7 @@ class NodeProcess(Process):
 
     def _boot(self) -> None:
         config, mark, self._last_mark = self.placement.of_node(self.config), self._last_mark, ""
-        is_emptied = self.has_run and self.disk.is_empty
+        is_emptied = self.has_run and not self.disk.names()
         start = config.start._replace(is_first=self.is_unstarted, is_emptied=is_emptied)
         config, self.is_unstarted, self.has_run = replace(config, start=start), False, True
         self._note_sharing(config.reserve)

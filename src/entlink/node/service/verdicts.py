@@ -228,11 +228,12 @@ class Verdicts:
         """A holder that is told that its order runs repeats a lost verdict, or else lets go.
 
         Before its deadline, one that is still placing the order could take that for its answer.
-        An order that two backups have ended has no other answer to get.
+        An order that two backups have ended has no other answer to get, once it has waited.
         """
         record = order.record
         is_lost = record.ended and stages.trust_in(record) is stages.Trust.RESTORED
-        is_due = is_lost or now >= deadlines.passed_at(order)
+        is_waiting = order.name in self._end.awaits_stores  # So is any request for it.
+        is_due = (is_lost and not is_waiting) or now >= deadlines.passed_at(order)
         holder = self._clients.find(order.app, order.holder)
         if holder and is_due and not self._readers.has_holder(order):
             holder.send(status(self._end, order, now, holding=True))

@@ -79,6 +79,10 @@ def names_host(certificate: str, host: str) -> bool:
     return _general_name(host) in _hosts(certificate)
 
 
+def names_only(certificate: str, hosts: Iterable[str]) -> bool:
+    return {*_hosts(certificate)} <= {*map(_general_name, hosts)}
+
+
 def _hosts(certificate: str) -> list[x509.GeneralName]:
     try:
         extensions = x509.load_pem_x509_certificate(certificate.encode()).extensions

@@ -32,11 +32,13 @@ MAX_REVOKED = 1024
 """A node remembers so many revoked tokens, which one `Revoke` can name."""
 
 
-class Identity(Struct, frozen=True, forbid_unknown_fields=True):
+class Identity(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """A TLS certificate and its key, as PEM."""
 
     certificate: str
     key: str
+    narrower: tuple["Identity", ...] = ()
+    """Those from before the node got further hosts, oldest first. Older credentials trust them."""
 
 
 class Keyring(files.Versioned):

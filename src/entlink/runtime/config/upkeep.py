@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import application_ids, departures, files, incarnations
-from entlink.runtime.config.certificates import names_host, self_signed
+from entlink.runtime.config.certificates import names_host, names_only, self_signed
 from entlink.runtime.config.keyring import (
     Identity,
     Keyring,
@@ -24,7 +24,7 @@ from entlink.runtime.config.keyring import (
     shared_keys,
 )
 from entlink.runtime.config.layout import HOLDS, Hold, Layout
-from entlink.runtime.config.network import OPERATOR, Network, is_node
+from entlink.runtime.config.network import OPERATOR, Network, NodeEntry, is_node
 from entlink.runtime.config.vault import (
     Vault,
     among,
@@ -201,7 +201,7 @@ def _rename_host(layout: Layout, network: Network, node: str, keyring: Keyring) 
     """The new certificates name the former host too, where the node stays until its restart."""
     entry = network.nodes[node]
     successors = {
-        each: Identity(*self_signed(node, entry.host, each.certificate, entry.standbys))
+        each: _successor(node, entry, each)
         for each in keyring.identities
         if not all(names_host(each.certificate, host) for host in entry.hosts)
     }
@@ -213,3 +213,10 @@ def _rename_host(layout: Layout, network: Network, node: str, keyring: Keyring) 
     keyring.identities = tuple(successors.get(each, each) for each in keyring.identities)
     save_keyrings(layout, {node: keyring}, old={})
     return True
+
+
+def _successor(node: str, entry: NodeEntry, former: Identity) -> Identity:
+    """A host that the node has lost keeps no key that still counts."""
+    earlier = *former.narrower, Identity(former.certificate, former.key)
+    kept = tuple(each for each in earlier if names_only(each.certificate, entry.hosts))
+    return Identity(*self_signed(node, entry.host, former.certificate, entry.standbys), kept)

@@ -182,7 +182,8 @@ def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
     credentials = {}
     for node, tokens in vault.tokens.items():
         entry = network.nodes[node]
-        trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
+        identities = vault.keyrings[node].identities
+        trusted = "".join(each.certificate for at in identities for each in (at, *at.narrower))
         for app, token in tokens.items():
             credential = Credential(
                 app,

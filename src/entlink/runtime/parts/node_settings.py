@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from entlink.model.config import NodeConfig, Start
 from entlink.runtime.config import application_ids, revocations, upkeep
 from entlink.runtime.config.addresses import Endpoint, is_loopback
+from entlink.runtime.config.certificates import names_host
 from entlink.runtime.config.incarnations import check_is_current
-from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
+from entlink.runtime.config.keyring import Identity, Keyring, Locate, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
@@ -97,7 +98,9 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
         with suppress(OSError):  # Only the monitor reads it.
             layout.last_host(name).write_text(entry.host)
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
-    tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
+    tls = (
+        (kept or server_context(_shown(keyring.identities[0], address.host))) if entry.tls else None
+    )
     if tls:
         keys = {each: recorder_key(name, each) for each in network.recorders}
         answer_recorders(tls, {each: keyring.shared.get(key, ()) for each, key in keys.items()})
@@ -107,3 +110,8 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     return NodeSettings(
         name, network, keyring, ids, revoked, address, tls, drained, moving, *at_start
     )
+
+
+def _shown(identity: Identity, host: str) -> Identity:
+    """Every credential that has this host trusts the oldest certificate that names it."""
+    return next((at for at in identity.narrower if names_host(at.certificate, host)), identity)
