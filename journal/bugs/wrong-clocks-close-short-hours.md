@@ -6,7 +6,7 @@
 
 **Cause.** Spans only ever added up, so time that a wrong clock had counted stayed counted. A span that the store had cut at its own clock still passed for proof. And the end of a link whose nodes had left was dated by the recorder's clock alone.
 
-**Fix.** Spans that lie in the future by both the store's clock and the link's next span are taken back, from the leap that added them, and a twin cannot bring them back. Until that next span, such time is `unverified`. A span that was cut is no proof. The other links' spans bound the end of an orphaned link.
+**Fix.** Spans that lie in the future by both the store's clock and the link's next span are taken back, from the leap that added them, and a twin cannot bring them back. Until that next span, such time is `unverified`. A span that begins after the cut is no proof. The other links' spans bound the end of an orphaned link.
 
 **Cost.** A link whose nodes have both left stays `unverified` until another link is heard, if the network has any. A store that is away from before the clocks return until their false time has passed cannot tell.
 

@@ -258,7 +258,7 @@ class Recorder:
         known.is_from_start |= span.is_from_start or not self._awaits_twin
         if known.is_from_start and not span.is_from_start and known.began_ms == span.began_ms:
             self._founded[node, span.link] = Founded(span.link, span.began_ms)
-        is_cut = span.until_ms > taken.until_ms + LEAP_MS  # It then proves nothing of the rest.
+        is_cut = span.since_ms > taken.until_ms + LEAP_MS  # This clock then hides a hole.
         for key, ms in (span.link, taken.until_ms), (end_of(span.link, node), taken.refusals_ms):
             if not is_cut and span.hurry > self._answered.get(key, (0, 0))[0]:
                 self._answered[key] = span.hurry, ms
