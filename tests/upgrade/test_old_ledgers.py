@@ -10,7 +10,9 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from msgspec.structs import fields
 
+from entlink.model.reservation import Reservation
 from entlink.storage import directory, log
 from entlink.storage.disk import FORMAT_VERSION
 from entlink.storage.interface import DiskError
@@ -139,8 +141,10 @@ def assert_usage_and_reservations_are_kept(ledgers, kept, folder):
     assert len(expected["usage"]["rows"]) == usage.ORDERS
     assert len(expected["reservations"]) == len(usage.OPEN_TERMS)
     assert usage.usage_of(cluster) == expected["usage"]
+    later = {each.name: each.default for each in fields(Reservation)}  # for fields added since
+    reservations = {name: later | each for name, each in expected["reservations"].items()}
     for node in "ab":
-        assert usage.reservations_of(cluster, node) == expected["reservations"]
+        assert usage.reservations_of(cluster, node) == reservations
         assert cluster.inspect(node).links[0].rests
     fixture.shut_down(cluster)
 
