@@ -744,3 +744,8 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 - tests/virtual/test_open_bills.py is now test_bills_without_witnesses.py. Its first test passes in both cases, and a new one fails for hosts that are set up again. The control of its last test loses the disk after 7 s, where it waited 70 s, and at either end.
 - The two tests of test_open_lost_ids.py pass, in test_known_losses.py and test_new_links_of_moved_nodes.py. The second now gives its link `first_ends`, and a link that is only vouched for must refuse.
 - Two tests imitate a new link by emptying disks. Their nodes now also forget that they have run: that second test, and the case `never had the link` in test_witnesses_of_old_disks.py.
+
+## Waiting calls
+
+- The library no longer asks `get_receiver` before a try, and the first call in a line needs no look-up. So two tests in tests/client/test_waiting.py hold back other questions: the quote, and the look-ups of two calls behind a third.
+- The planted defect "no line" now patches `WaitingLine.is_first`. The search must find it as before.

@@ -21,6 +21,35 @@ A group got at most 16 rounds, all in its first second, and was refused on idle 
 Ordering before the receiver ran used the ID up every time. A chain of derived IDs would make `look_up(id)` answer for the wrong order. So such a call first asks `get_receiver`, which also shows a dead peer.
 A race, or a follower that is short of CPU, can still use the ID up.
 
+## One call is one order
+
+That design left each try an order of its own to the nodes. Testers found eight ways in which this showed, such as a used-up ID, a false reason, and levels that were mostly refusals.
+The call still waits in the library, but each try now says when its call began, and its ticket carries that to both ends.
+
+| How to keep a turned-away try from using up the ID | Verdict |
+|---|---|
+| Free the name of a refused record | Not built. Facts name an order only by its name, so a late one could hit its successor. A receiver that had seen the try would get two outcomes for one name. Each try would still leave a row. |
+| Ask for the receiver's places first, as before | It does not take the place, and knows neither the terms nor a stall. |
+| Keep the place first, and never give an admitted try up | Taken. No rule of the history changes. |
+
+If both nodes restart and lack the try, it is refused as `link_down`, which promises nothing, and the call goes on. If they have it, a stored order fails as any open one would.
+
+**The reason** is the obstacle that took the most of the wait. The last refusal is the least reliable, as it was given to the shortest terms. A refusal that holds for any terms also counts for the other lines of that receiver, since 300 lines get only one retry each in 3 s.
+
+**A steady excess.** The first in a line has the least time, so the link could admit it only when idle. Last in, first out would break the promised order, so calls give way for good instead, and only within 250 ms of the point at which they were lost anyway. The table has fulfilled orders on a virtual link of 200 pairs a second, ordered at its lead.
+
+| Orders | One every | Plain calls | Waiting calls |
+|---|---|---|---|
+| 600 of 4 measured pairs, 300 ms | 5 ms | 144 | 147 |
+| 600 of 4 measured pairs, 100 ms | 5 ms | 136 | 131 |
+| 500 sets of 8, 1 s | 10 ms | 106 | 112 |
+| 2,000 single pairs, 1 s, turns of 1 ms on one CPU | 2 ms | 170 | 203 |
+| 2,000 single pairs, 300 ms, turns of 3 ms on one CPU | 1 ms | 57 | 44 |
+
+The last row shows the price of the round trip for the place: at the follower both get 69.
+
+**A cancel for a client that is away** goes on the node's own disk. On the links' disks it would outlive that one, but a cancel names no link, so a hub would write and send it once for each.
+
 ## Groups
 
 The case is three links of 200 pairs a second, sets of 8 that last 50 ms, and a deadline of 20 s, on real processes. Each row is ten groups, on a machine that was running other work.

@@ -507,6 +507,12 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [A call in `on_event` raised `InvalidRequest`, but was sent](refused-call-in-on-event-is-done.md)
 - [`sync` confirmed an `ack` that was ignored](sync-confirms-an-ack-that-is-ignored.md)
 - [A cancel missed an order that still waited](cancel-misses-a-waiting-order.md)
+- [A waiting call used up its own ID](try-uses-up-its-id.md)
+- [A waiting call slept through its window or its start](waiting-call-oversleeps.md)
+- [A waiting call ended with the reason of its last try](last-try-gives-the-reason.md)
+- [A steady excess of waiting calls left the link idle](excess-of-waiting-calls-idles-the-link.md)
+- [Service levels counted each try of a waiting call](levels-count-each-try.md)
+- [A restart undid a cancel that the waiting client had yet to hear](restart-forgets-cancel-for-absent-client.md)
 - [The library used a caller's enums and NumPy numbers as they came](callers-types-used-as-they-came.md)
 - [A backlog for a dead peer locked clients out of every link](backlog-for-a-dead-peer-locks-clients-out.md)
 - [A receiver that reconnected at the limit on wildcards stayed deaf](refused-accept-is-never-repeated.md)

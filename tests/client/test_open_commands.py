@@ -1,4 +1,4 @@
-"""Commands and pages that give a wrong answer, on real processes. Each is a known issue."""
+"""Commands and pages that give a wrong answer, on real processes. Most are known issues."""
 
 import pytest
 
@@ -25,7 +25,7 @@ def be_refused(cluster, peer, **options):
         alice.create_keep(peer, "bob", **TERMS | options)
 
 
-@fails_if("has_an_id", "the library only asks whether the receiver accepts, and places no order")
+@pytest.mark.parametrize("has_an_id", [False, True])
 def test_a_call_that_waited_in_vain_is_listed_as_refused(cluster, capfd, has_an_id):
     be_refused(cluster, "b", wait=True, id="job" if has_an_id else None)
     run(cluster, "refusals", "alice")

@@ -11,7 +11,7 @@ import entlink
 from entlink.cli import main
 from entlink.client.events import OrderAcknowledged, OrderRefused
 from entlink.client.outbox import Outbox
-from entlink.wire.client_messages import GetReceiver, LookUp
+from entlink.wire.client_messages import GetQuote, LookUp
 from tests.support.cluster import PATIENCE_S, eventually
 
 TERMS = {"pairs": 2, "min_fidelity": 0.7, "deadline_ms": 1000 * PATIENCE_S, "wait": True}
@@ -69,31 +69,29 @@ def test_no_call_waits_for_a_look_up_that_its_node_holds_back(cluster, monkeypat
     with (
         connect(cluster, "a", "alice", timeout_s=2 * PATIENCE_S) as alice,
         connect(cluster, "b", "bob") as bob,
-        ThreadPoolExecutor() as pool,
+        ThreadPoolExecutor(6) as pool,
     ):
         place = lambda id: read(alice.create_measure("b", "bob", id=id, **TERMS))  # noqa: E731
-        outcomes = [pool.submit(place, id) for id in ("held0", "held1")]
-        eventually(lambda: len(held) == 2)
+        outcomes = [pool.submit(place, id) for id in ("held0", "held1", "held2")]
+        eventually(lambda: len(held) == 2)  # The first in the line needs none.
         bob.accept("a/alice/held")
-        outcomes += [pool.submit(read, bob.receive(timeout_s=PATIENCE_S)) for _ in range(2)]
+        outcomes += [pool.submit(read, bob.receive(timeout_s=PATIENCE_S)) for _ in range(3)]
         assert {each.result() for each in outcomes} == {"fulfilled"}
 
 
 def test_a_question_that_the_deadline_cuts_short_blames_no_link(cluster, monkeypatch):
     asked, send = [], Outbox.send
 
-    def hold_later_questions(outbox, request, by=0):
-        asked.extend([request] * (type(request) is GetReceiver))
-        if type(request) is not GetReceiver or len(asked) == 1:
-            send(outbox, request, by)
+    def hold_questions(outbox, request, by=0):
+        asked.append(request) if type(request) is GetQuote else send(outbox, request, by)
 
     def names_the_last_refusal():
         asked.clear()
         with pytest.raises((entlink.Refused, entlink.Unanswered)) as raised:
             alice.create_measure("b", "bob", id="late", **TERMS | {"deadline_ms": 1500})
-        return raised.value.reason is entlink.Reason.NOT_ACCEPTING and len(asked) > 1
+        return raised.value.reason is entlink.Reason.NOT_ACCEPTING and asked
 
-    monkeypatch.setattr(Outbox, "send", hold_later_questions)
+    monkeypatch.setattr(Outbox, "send", hold_questions)
     with connect(cluster, "a", "alice") as alice:
         eventually(names_the_last_refusal)
 

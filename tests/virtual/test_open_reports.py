@@ -15,9 +15,7 @@ from tests.support.snapshots import snapshot_of
 from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.support.windows import DAY_S, HOUR_S, Desk
 from tests.virtual.test_limits import limit
-from tests.virtual.test_open_waits import accept_after
 from tests.virtual.test_removed_applications import replace_application
-from tests.virtual.test_waiting import finish
 
 TOO_GOOD = Terms("keep", 1, 0.999, 2000)
 
@@ -30,16 +28,6 @@ def ask_the_store(cluster, question):
 def level(cluster, **selection):
     (found,) = ask_the_store(cluster, GetLevels(Selection(**selection))).levels
     return found
-
-
-@fails_if("must_wait", "each try is a request of its own")
-def test_a_waiting_call_is_counted_once(must_wait):
-    cluster = started(stores=1)
-    accept_after(cluster, 3 * must_wait)
-    cluster.run(0.1)
-    assert finish(cluster, [cluster.app("a").wait("b", key(5))]) == {"fulfilled": 1}
-    found = level(cluster)
-    assert (found.asked, found.refused) == (1, 0)
 
 
 @fails_if("is_still_dark", "the periods due end with the last acknowledgement")

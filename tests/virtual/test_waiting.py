@@ -6,12 +6,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from entlink.client import patience
 from entlink.client.errors import GroupFailed, Refused, Unanswered
 from entlink.client.groups import rounds
 from entlink.client.groups.handing import Group
 from entlink.client.order import ClientOrder
-from entlink.client.patience import Patience, Waiter
+from entlink.client.waiting.gate import RETRY_GAP_NS
+from entlink.client.waiting.line import WaitingLine
+from entlink.client.waiting.waiter import Waiter
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.sweep import sweep
@@ -58,7 +59,7 @@ def test_many_unlike_orders_share_one_pace_of_retries():
     cluster.run(1)
     calls = [cluster.app("a").wait("b", key(1 + n % 3, 60_000 + n)) for n in range(300)]
     cluster.run(5)
-    assert len(recorded(cluster, records.Refused)) <= 300 + 5 * SECOND / patience.RETRY_GAP_NS
+    assert len(recorded(cluster, records.Refused)) <= 300 + 5 * SECOND / RETRY_GAP_NS
     assert finish(cluster, calls) == {"fulfilled": 300}
     audited(cluster)
 
@@ -75,7 +76,6 @@ def test_an_order_of_any_kind_waits_for_a_node(terms, down, id):
     audited(cluster)
 
 
-@pytest.mark.xfail(reason="the first try uses the ID up", raises=AssertionError, strict=True)
 def test_an_order_with_its_own_id_waits_for_a_disk_that_stalls_as_it_is_admitted():
     cluster = Cluster([link()], seed=3)
     cluster.run(1)
@@ -208,10 +208,7 @@ def _counts_from_each_try(patch):
 
 
 def _has_no_line(patch):
-    def await_turn(original, self, session, line, waiter, last):
-        return original(self, session, patience._Line({waiter: None}), waiter, last)
-
-    wrap(patch, Patience, "_await_turn", await_turn)
+    patch.setattr(WaitingLine, "is_first", lambda line, waiter: waiter in line.waiters)
 
 
 def _tries_once(patch):

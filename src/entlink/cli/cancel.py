@@ -12,7 +12,7 @@ import asyncio
 from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.client.patience import LONGEST_PAUSE_NS
+from entlink.client.waiting.line import LONGEST_PAUSE_NS
 from entlink.model.names import origin_of
 from entlink.model.time import SECOND
 from entlink.monitor.probe import NoAnswer, NodeProbe, ask
@@ -36,7 +36,7 @@ def run(args: argparse.Namespace) -> int:
     story = asyncio.run(_cancel(layout_of(args), args.order, args.timeout))
     print(tell(story))
     if _waits(story):
-        print("\nIts client has yet to hear of this, and will unless the node restarts first.")
+        print("\nIts client has yet to hear of this, and will once it is connected.")
         return 1
     if story.outcome not in _OPEN:
         return int(story.outcome not in ("failed", "refused"))

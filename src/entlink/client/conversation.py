@@ -92,6 +92,8 @@ class Conversation:
         self._lifeline: Lifeline | None = None
         self._doubts = Recent[tuple[str, int], None](MAX_DOUBTS)
         self._disconnected_at = NEVER
+        self._away_since = self._away_ns = 0
+        self._called_off_at = 0  # It has heard of every cancel until then.
         self._watched: set[str] = set()  # the peers named in `watch_cancels` on this connection
 
     # The host's side
@@ -121,12 +123,12 @@ class Conversation:
 
     def watch_cancels(self, peer: str, since: int, now: int) -> None:
         if self._out.online and peer not in self._watched:
-            self._out.send(wire.WatchCancels(peer, since, now=now))
+            self._out.send(wire.WatchCancels(peer, since, self._called_off_at, now=now))
             self._watched.add(peer)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
-            self._disconnected_at = now
+            self._disconnected_at = self._away_since = now
             self.events.append(events.Disconnected(now))
         if self._out.online:
             self.lanes.end_all((*self._orders.unrecorded, *self._orders.open))
@@ -197,6 +199,10 @@ class Conversation:
     def connected(self) -> bool:
         return self._out.welcomed
 
+    def away_ns(self, now: int) -> int:
+        """A clock that runs only while this client is not `connected`."""
+        return self._away_ns + (0 if self._out.welcomed else now - self._away_since)
+
     @property
     def accepting(self) -> wire.Accept | None:
         return self._questions.accepting
@@ -236,6 +242,7 @@ class Conversation:
             case wire.Welcome():
                 self._receive_welcome(message, now)
             case wire.CalledOff(name, at):
+                self._called_off_at = max(self._called_off_at, at)
                 self.called_off(name, at, now)
             case wire.Doubt():
                 self._receive_doubt(message, now)
@@ -304,6 +311,7 @@ class Conversation:
         elif welcome.incarnation < self.incarnation and self.credential.standby:
             raise ProtocolError(f"reached a process of node {welcome.node} that has been replaced")
         else:
+            self._away_ns = self.away_ns(now)
             self._out.welcomed, self.incarnation = True, welcome.incarnation
             retention_ns = int(min(welcome.retention_ms * MS, NEVER))
             self._orders.follow_ns = max(MIN_FOLLOW_NS, retention_ns)

@@ -34,7 +34,7 @@ class Holdback(dict[str, _Standing]):
         """
         standing = self[request.peer]
         if request.now < standing.until and not may_repeat:
-            standing.withheld += 1
+            standing.withheld += request.called is None  # A call that waits counts only once.
             return too_busy(standing.until - request.now)
         del self[request.peer]
         request.withheld = min(standing.withheld, wire.MAX_WITHHELD)

@@ -21,7 +21,7 @@ from entlink.client.standing import StandingOrder
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.names import MADE_UP
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.system.lifeline import Lifeline
 from entlink.wire import client_messages as wire
@@ -97,13 +97,13 @@ class Session(Conversation):
             new_id=new_id or id is None,
             unique_id=bool(unique_id),
             window=window,
+            called=called,
             now=now,
         )
         request = check_order(request)
         peer, receiver, terms, id = request.peer, request.receiver, request.terms, id and request.id
         if id is not None:
             self._ensure_unused(self._own_prefix + id)
-            request.called = called
         if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
             request.id = id or self.lanes.made_up_id()  # A lane numbers only what is sent.
             order = self._orders.new(self._own_prefix + request.id, peer, True, kind_of(terms))
@@ -114,6 +114,14 @@ class Session(Conversation):
         order.place(request, may_repeat=may_repeat)
         self._orders.review(order)
         return order
+
+    def give_up_waiting(
+        self, name: str, peer: str, receiver: str, terms: Terms, window: str, why: Quote, now: int
+    ) -> None:
+        """A call that waited has ended with this refusal, which its node is to count."""
+        assert why.reason is not None
+        id, refusal = name.removeprefix(self._own_prefix), (why.reason, why.cause, why.limit)
+        self._out.send(wire.GaveUp(id, peer, receiver, terms, *refusal, window, now=now))
 
     def resume(
         self, cursor: Cursor, now: int, *, if_gone: str | None = None, report_gap: bool = False

@@ -114,6 +114,12 @@ class Line(metaclass=Slotted):
         load.begin()
         return True
 
+    def is_jammed(self, now: int) -> bool:
+        """Whether `let_in` would turn an order away."""
+        load = self._load
+        is_late = load.look(now) and load.wait_ns(False, 0, now) > _JAMMED_NS
+        return bool(is_late) and load.wait_ns(False, -_JAMMED_ORDERS, now) > 0
+
     def arming_ns(self, now: int) -> int:
         """How long an admitted order may wait to be armed."""
         return self._armings.delay.slow_ns if now - self._armings.at < MEMORY_NS else 0

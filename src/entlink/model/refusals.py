@@ -19,6 +19,7 @@ GIVEN_UP = Reason.LINK_DOWN, Reason.OVERLOADED
 """Why a node refuses an order that got no answer in time, and fails it if it was admitted."""
 NO_FAULT = None, Reason.OVERLOADED, Reason.DRAINING
 """A refusal names any other trouble before these."""
+NO_REFUSALS = Reason.UNMATCHED, Reason.NODE_UNREACHABLE, Reason.FORGOTTEN, Reason.IN_DOUBT
 
 
 def refusal(reason: Reason) -> Quote:

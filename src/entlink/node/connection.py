@@ -73,6 +73,8 @@ class ClientConnection(metaclass=Slotted):
         self.retiring: list[Retire] = []
         """Its requests to retire lanes to such peers."""
         self.watches_cancels = False
+        self.missed_cancels_until = -NEVER
+        """Its client has not heard of some cancels up to then, and the node has forgotten them."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""

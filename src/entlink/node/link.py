@@ -37,7 +37,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.node.service.waits import DiskWaits
 from entlink.node.service.windows import WindowService
 from entlink.wire.client_clock import ClientClock
-from entlink.wire.peer_messages import OldNotes
+from entlink.wire.peer_messages import OldNotes, Place
 from entlink.wire.records import REQUESTER
 
 
@@ -70,6 +70,7 @@ class ServedLink(metaclass=Slotted):
         """When a replaced peer, station or device last greeted this end."""
         self._lags = clients.lags
         self._parking = parking
+        self._kept_places = self.receiving.places.kept
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         self.measures = self.placing.measures
@@ -78,6 +79,7 @@ class ServedLink(metaclass=Slotted):
         self.restored, self.books_closed = self.doubts.restored, self.doubts.closed
         handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
         handlers |= self.windows.handlers() | self.flat.handlers()
+        handlers |= {Place: self.placing.on_place, **self.receiving.places.handlers()}
         handlers[OldNotes] = self.old_notes.peer_says
         end.join(self.lead or Follower(end), self, handlers)
 
@@ -86,6 +88,8 @@ class ServedLink(metaclass=Slotted):
     def answered(self, name: str, quote: Quote, now: int) -> None:
         if not is_quote(name):
             self.tally.answered(quote, now)
+        if name in self._kept_places:
+            self.receiving.places.free(name, now)
         self.placing.answered(name, quote, now)
 
     def admitted(self, order: LinkOrder, now: int) -> None:

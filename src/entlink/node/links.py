@@ -6,7 +6,7 @@ from typing import Any
 
 from entlink._native import ChannelSet
 from entlink.link.history.book import link_of_filed
-from entlink.link.history.entries import Entry, LastWord
+from entlink.link.history.entries import CancelledNames, Entry, LastWord
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
@@ -37,7 +37,7 @@ class NodeLinks(metaclass=Slotted):
         self.budget = host.load.budget
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
-        self.waiting = WaitingCalls(clients)
+        self.waiting = WaitingCalls(host, clients)
         self.copying = host.copying.links
         self.unverified: dict[str, None] = {}
         """Among these are all links whose disks the peers have yet to check."""
@@ -113,6 +113,8 @@ class NodeLinks(metaclass=Slotted):
                     self.parking.recover(end, entry, now)
                 else:
                     end.book.apply(entry)
+            elif type(entry) is CancelledNames:
+                self.waiting.recover(entry, now)
         for name in sorted({*log.ledger.links} - {*self._by_name}):
             self._add_removed(name)
         self.configure(config, now)
@@ -140,6 +142,7 @@ class NodeLinks(metaclass=Slotted):
         for name, link in self._by_name.items():
             for entry in chain(link.end.book.snapshot(), self.parking.snapshot(link.end)):
                 yield name, entry
+        yield from (("", entry) for entry in self.waiting.snapshot())
 
     def configure(self, config: NodeConfig, now: int) -> None:
         self._take_on(config, now)

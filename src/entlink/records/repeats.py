@@ -1,6 +1,6 @@
 """The plain rows that a recorder has had lately. Each comes again from the other end and twin."""
 
-from entlink.records.rows import FULFILLED, Row
+from entlink.records.rows import FULFILLED, Row, wait_us_of
 from entlink.wire.records import Record
 
 _GENERATION = 50_000
@@ -25,7 +25,7 @@ class Repeats:
         if record.both_ends_restarted or record.verdict != FULFILLED:
             return False
         key = record.hour, link, record.ticket.name, record.opened
-        return self._has(key, record.decided_after_us)
+        return self._has(key, wait_us_of(record))
 
     def _has(self, key: tuple[object, ...], wait_us: int) -> bool:
         return self._waits_us.get(key) == wait_us or self._earlier.get(key) == wait_us

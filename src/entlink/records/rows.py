@@ -151,7 +151,7 @@ def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) ->
         record.admitted_ms,
         outcome,
         reason.value if reason else "",
-        min(max(record.decided_after_us, 0), _MAX_WAIT_US) if is_prompt else 0,
+        wait_us_of(record) if is_prompt else 0,
         amount[5],
         amount[6],
         amount[7],
@@ -168,6 +168,12 @@ def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) ->
         _encode((record.submitted, record.chance, astuple(terms), *number)),
         b"" if is_prompt and is_sure and not is_merged else _encode(record),
     )
+
+
+def wait_us_of(record: Record) -> int:
+    """It runs from the call, also if that made earlier tries. It is 0 if it is not known."""
+    after_us = max(record.decided_after_us, 0)
+    return after_us and min(after_us + (record.ticket.waited_us or 0), _MAX_WAIT_US)
 
 
 def _periods_due(record: Record, outcome: Outcome, reason: Reason | None) -> int:

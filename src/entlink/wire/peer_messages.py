@@ -217,6 +217,25 @@ class OfReceiver(Struct, frozen=True, array_like=True, tag=105):
     """The receiver's usual lag. Unless it shares its node's clock, that includes the way back."""
 
 
+class WantPlace(Struct, frozen=True, array_like=True, tag=106):
+    """The lead would admit its own client's waiting order, if the receiver keeps a place for it."""
+
+    ticket: Ticket
+
+
+class Place(Struct, frozen=True, array_like=True, tag=107):
+    name: str
+    waited_us: int | None
+    """That of the ticket, which tells one try from the next."""
+    refusal: Quote | None
+
+
+class FreePlace(Struct, frozen=True, array_like=True, tag=108):
+    """The lead has refused the order after all."""
+
+    name: str
+
+
 class KnownWindows(Struct, frozen=True, array_like=True, tag=121):
     """All that the sender's disk has. It comes before the `Summary`."""
 
@@ -488,6 +507,9 @@ PeerMessage = (
     | Chosen
     | AskReceiver
     | OfReceiver
+    | WantPlace
+    | Place
+    | FreePlace
     | KnownWindows
     | WantWindow
     | WindowRefused

@@ -39,6 +39,8 @@ class Ticket(Struct, frozen=True, array_like=True, omit_defaults=True):
     """It tells the requesting application from any other that has had its name."""
     window: str = ""
     """The ID of the application's window that the order is to use."""
+    waited_us: int | None = None
+    """Only the try of a call that waits has this: the time from that call to its submission."""
 
 
 class Grant(Struct, frozen=True, array_like=True):

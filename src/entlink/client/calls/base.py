@@ -14,9 +14,9 @@ from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
-from entlink.client.patience import Patience
 from entlink.client.session import Session
 from entlink.client.unrecorded import Unrecorded
+from entlink.client.waiting.patience import Patience
 from entlink.system.clock import now_ns
 
 DEFAULT_TIMEOUT_S = 5.0

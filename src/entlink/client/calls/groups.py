@@ -17,8 +17,8 @@ from entlink.client.groups.gathering import Gathering, checked
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
 from entlink.client.leg import Leg
 from entlink.client.order import Outcome
-from entlink.client.patience import Waiter
 from entlink.client.reader import Steps
+from entlink.client.waiting.waiter import Waiter
 from entlink.model.orders import Reason, Terms, group_of
 from entlink.model.time import NEVER
 from entlink.system.clock import now_ns

@@ -35,13 +35,12 @@ from entlink.client.errors import (
     may_be_interrupt,
 )
 from entlink.client.live_order import LiveOrder
-from entlink.client.patience import OutOfTime, Waiter
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
+from entlink.client.waiting.waiter import Waiter
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, MAX_START_MS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.refusals import can_pass, refusal
 from entlink.model.time import MS, NEVER, SECOND, in_words
 from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.system.lifeline import is_alive
@@ -51,10 +50,6 @@ HANG_UP_S = 0.5
 """A node gets this long to see that an order's earlier client has hung up."""
 RECORDING_S = 0.01
 """About how long both nodes take to record a verdict."""
-_STALE_NS = 10 * MS
-"""A node takes an older request for one that was held up, or that it may have seen before."""
-_LOOK_UP_NS = 100 * MS
-"""A look-up that takes so much longer than other questions is waiting for a record store."""
 ACCEPT_GAP_NS, ACCEPT_BURST = 2 * SECOND // ACCEPTS_PER_S, ACCEPTS_PER_S // 4
 """Well within the limit past which the node hangs up."""
 
@@ -195,19 +190,19 @@ def create(
     if not wait:
         return attempt(terms, called)
     waiter = Waiter(((peer, receiver),), terms, called, id, window)
+    waiter.quote = lambda: unless(client, waiter, waiter.is_called_off, _quote(client, waiter))
     if id is not None:
         waiter.is_placed = lambda moot: unless(client, waiter, moot, _is_placed(client, waiter))
-        attempt = partial(_once_welcome, client, waiter, attempt)
     return in_line(client, waiter, attempt)
 
 
-def _is_placed(client: BaseClient, waiter: Waiter, by: int = NEVER) -> Steps[bool]:
+def _is_placed(client: BaseClient, waiter: Waiter) -> Steps[bool]:
     """Whether the node says that an earlier client has placed the call's ID."""
     assert waiter.id is not None
     session, ((peer, _),) = client.session, waiter.receivers
     ref = session.ask_aside(wire.LookUp, now_ns(), order=session.name_of(waiter.id), peer=peer)
     try:
-        status = yield from answer_to(client, ref, wire.Status, by=min(by, waiter.last_try_at))
+        status = yield from answer_to(client, ref, wire.Status, by=waiter.last_try_at)
     except (NodeBusy, NodeUnreachable) as error:
         waiter.is_heard |= isinstance(error, NodeBusy)
         return False
@@ -216,47 +211,13 @@ def _is_placed(client: BaseClient, waiter: Waiter, by: int = NEVER) -> Steps[boo
     return bool(status.opened)
 
 
-def _once_welcome(
-    client: BaseClient,
-    waiter: Waiter,
-    attempt: Callable[[Terms, int], Steps[Reader[Any]]],
-    terms: Terms,
-    submitted: int,
-) -> Steps[Reader[Any]]:
-    """A try that the lead admits and the other node turns away would use the order's own ID up."""
-    assert waiter.id is not None
-    ((peer, receiver),), session = waiter.receivers, client.session
-    name, why, by = session.name_of(waiter.id), refusal(Reason.LINK_DOWN), waiter.last_try_at
-    began = now_ns()
-    try:
-        ref = session.ask_aside(
-            wire.GetReceiver, now_ns(), peer=peer, receiver=receiver, id=waiter.id
-        )
-        if places := (yield from answer_to(client, ref, wire.Receiver, by=by)).places:
-            why = Quote(1.0)
-        else:
-            why = refusal(Reason.NOT_ACCEPTING if places is None else Reason.OVER_RECEIVER_LIMIT)
-        waiter.is_heard = True
-    except (NodeBusy, NodeUnreachable) as error:
-        if isinstance(error, NodeUnreachable) and session.connected and now_ns() >= by:
-            raise OutOfTime from None  # A question that came too late shows no link to be down.
-    if why.reason:
-        with suppress(NodeBusy, NodeUnreachable):
-            ref = session.ask_aside(
-                wire.GetQuote, now_ns(), peer=peer, terms=terms, window=waiter.window
-            )
-            quote = (yield from answer_to(client, ref, wire.Quoted, by=by)).quote
-            why = quote if quote.reason else why
-        look_by = now_ns() + _LOOK_UP_NS + (now_ns() - began)
-        if (yield from _is_placed(client, waiter, look_by if can_pass(why) else NEVER)):
-            why = Quote(1.0)
-    waiter.ensure_wanted(session)
-    if why.reason:
-        raise Refused(name, why, id_may_be_in_use=not waiter.is_new)
-    waiter.is_heard = True
-    if submitted + _STALE_NS < (now := now_ns()) < by:
-        terms, submitted = waiter.remainder(now)
-    return (yield from attempt(terms, submitted))
+def _quote(client: BaseClient, waiter: Waiter) -> Steps[Quote | None]:
+    ((peer, _),) = waiter.receivers
+    about = {"peer": peer, "terms": waiter.terms, "window": waiter.window}
+    ref = client.session.ask_aside(wire.GetQuote, now_ns(), send_by=0, **about)
+    with suppress(NodeBusy, NodeUnreachable):
+        return (yield from answer_to(client, ref, wire.Quoted, by=waiter.last_try_at)).quote
+    return None
 
 
 def _place(

@@ -7,9 +7,9 @@ from typing import Any, cast
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.errors import NodeBusy, NodeUnreachable, OverLimit, ProtocolError, error_for
-from entlink.client.patience import Waiter
 from entlink.client.questions import Question
 from entlink.client.reader import Steps, T
+from entlink.client.waiting.waiter import Waiter
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.system.clock import now_ns

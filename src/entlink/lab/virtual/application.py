@@ -8,8 +8,9 @@ from entlink.client import events
 from entlink.client.credential import Credential
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
-from entlink.client.patience import Patience, Waiter
 from entlink.client.session import Question, Session
+from entlink.client.waiting.patience import Patience
+from entlink.client.waiting.waiter import Waiter
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.load.player import LIMITS

@@ -9,8 +9,9 @@ from entlink.client.groups.asking import Answers
 from entlink.client.groups.gathering import Gathering, checked
 from entlink.client.groups.handing import Group
 from entlink.client.leg import Leg
-from entlink.client.patience import Patience, Tries, Waiter
 from entlink.client.session import Session
+from entlink.client.waiting.patience import Patience
+from entlink.client.waiting.waiter import Tries, Waiter
 from entlink.lab.virtual.player import QuirkyPlayer
 from entlink.lab.virtual.process import Process
 from entlink.model.orders import Terms

@@ -3,15 +3,17 @@
 from msgspec import structs
 
 from entlink.client.errors import ClientClosed, Refused, Unanswered
+from entlink.client.events import Answer
 from entlink.client.order import ClientOrder
-from entlink.client.patience import Patience, Tries, Waiter
 from entlink.client.session import Session
+from entlink.client.waiting.patience import Patience
+from entlink.client.waiting.waiter import Tries, Waiter
 from entlink.lab.audit import records
 from entlink.lab.virtual.player import Placed, QuirkyPlayer
 from entlink.lab.virtual.process import Process
 from entlink.model.orders import Quote, Terms
 from entlink.model.time import NEVER
-from entlink.wire.client_messages import DEFAULT_BASES
+from entlink.wire.client_messages import DEFAULT_BASES, GetQuote, Quoted
 
 
 class VirtualWait:
@@ -31,6 +33,8 @@ class VirtualWait:
         self.wake_at = NEVER
         self._host, self._session, self._player = host, session, player
         self._waiter, self._number = waiter, number
+        self._last_quote: Quote | None = None
+        waiter.quote = self._quote
         self._steps = patience.place(session, waiter, self._attempt)
 
     def hear(self, _: object) -> None:
@@ -56,6 +60,17 @@ class VirtualWait:
             self._steps.close()
             self._end(ClientClosed("the call was given up"), "given_up")
 
+    def _quote(self) -> Tries[Quote | None]:
+        answers: list[Answer] = []
+        waiter = self._waiter
+        about = {"peer": waiter.receivers[0][0], "terms": waiter.terms, "window": waiter.window}
+        self._player.ask(GetQuote, answers.append, **about)
+        while not (answers or waiter.called_off) and self._host.now() < waiter.last_try_at:
+            self._session.ensure_open()
+            yield waiter, waiter.last_try_at
+        self._last_quote = answers[0].quote if answers and type(answers[0]) is Quoted else None
+        return self._last_quote
+
     def _attempt(self, terms: Terms, submitted: int) -> Tries[ClientOrder]:
         (receiver,), id, called = self._waiter.receivers, self._waiter.id, self._waiter.called
         placed = Placed(*receiver, terms, id, DEFAULT_BASES, submitted, self._waiter.window, called)
@@ -79,6 +94,8 @@ class VirtualWait:
     ) -> None:
         self.result, waiter, who = result, self._waiter, self._session.credential
         last = self.tries[-1].declined if self.tries else None
+        if isinstance(result, Refused) and result.quote is self._last_quote:
+            last = result.quote
         call = records.Waited(
             *(self._host.loop.now, who.node, who.app, self._session.client_id, self._number),
             peer=waiter.receivers[0][0],

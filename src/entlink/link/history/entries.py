@@ -125,10 +125,18 @@ class Spooled(Struct, frozen=True, array_like=True, tag=113):
     body: bytes
 
 
+class CancelledNames(Struct, frozen=True, array_like=True, tag=101):
+    """It belongs to no link. Calls that wait under these names must end, if they began before."""
+
+    flow: str
+    wall_ns: dict[str, int]
+    """When each was cancelled. The empty name stands for all that have been crowded out."""
+
+
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
     | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled | EpochClosed | Counts
-    | Owing
+    | Owing | CancelledNames
 )  # fmt: skip
 """The log stores each entry with the name of its link."""
 

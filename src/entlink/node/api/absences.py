@@ -135,8 +135,10 @@ def deny_cancel(
     def stores_said(found: Recalled | None, is_unsure: bool, _: int) -> None:
         if found and request.peer in (None, found.peer) and is_about(found.order, request):
             connection.send(Ok(request.ref))
+        elif is_unsure:
+            connection.send(unasked(["a record store"], request.ref))
         else:
-            connection.send(unasked(["a record store"], request.ref) if is_unsure else denial)
+            links.waiting.confirm(connection, denial)
 
     ask_stores(links, clients, connection, request.order, request.peer, stores_said, now)
 

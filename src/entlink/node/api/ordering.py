@@ -1,13 +1,16 @@
 """New orders and quotes: answered at once if this end can, or else put to the link's lead."""
 
+from msgspec.structs import replace
+
 from entlink.link import troubles
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import MADE_UP, order_name
-from entlink.model.orders import Cause, Reason
+from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.model.tickets import parse_ticket
+from entlink.model.time import US
 from entlink.node.api.repeats import answer_repeat, refuse_id
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -17,7 +20,7 @@ from entlink.node.service import statements
 from entlink.node.service.placing import is_same_order
 from entlink.wire import client_messages as client
 from entlink.wire.peer_messages import Request
-from entlink.wire.records import Ticket
+from entlink.wire.records import Record, Ticket
 
 
 class Ordering:
@@ -37,9 +40,12 @@ class Ordering:
     ) -> None:
         """`unchecked` has the other workers' neighbours that may have an order of this name."""
         ticket = self._ticket(name, connection, request, request.receiver, request.bases)
+        if request.called is not None:
+            ticket = _of_try(ticket, request)
         if link is None:
             connection.send(client.Refused(name, no_link := refusal(Reason.NO_SUCH_LINK)))
-            self._links.totals.refused("", connection.flow, ticket, no_link, now)
+            if request.called is None:
+                self._links.totals.refused("", connection.flow, ticket, no_link, now)
             return
         links, end, terms, submitted = self._links, link.end, request.terms, request.submitted
         deadline = min(submitted, request.now) + terms.deadline_ns
@@ -75,13 +81,18 @@ class Ordering:
             clock.expected_at(submitted) < end.replica.cold_at
         ):
             # Two lost disks may have had the first try, so any answer could contradict them.
-            connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
+            if request.called is None or is_made_up:
+                connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
+            else:  # This one promises nothing, and leaves the call its ID.
+                link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now)
         elif may_be_lost and end.third_copy.lost.may_include(name):
             answer_repeat(links, self._clients, link, connection, request, ticket, now)
         elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
-        elif request.called is not None and links.waiting.is_cancelled(connection, request, now):
-            link.tally.refuse(connection, ticket, refusal(Reason.CANCELLED), now, submitted)
+        elif request.called is not None and (
+            quote := self._objection_to_try(name, link, connection, request, now)
+        ):
+            link.tally.refuse(connection, ticket, quote, now, submitted)
         elif end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
         elif end.book.lacks.uncopied and end.book.may_lack(name):
@@ -114,6 +125,21 @@ class Ordering:
             asking = self._request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now, unchecked)
 
+    def _objection_to_try(
+        self,
+        name: str,
+        link: ServedLink,
+        connection: ClientConnection,
+        order: client.Order,
+        now: int,
+    ) -> Quote | None:
+        """A cancel for an earlier call of this name must not find this one's order."""
+        if self._links.waiting.is_cancelled(connection, order, now):
+            return refusal(Reason.CANCELLED)
+        if self._links.parking.is_unwanted(link.end, name, connection.app):
+            return troubles.objection(link.end, order.terms, now) or refusal(Reason.CATCHING_UP)
+        return None
+
     def refuse_id(
         self,
         name: str,
@@ -123,7 +149,17 @@ class Ordering:
         now: int,
     ) -> None:
         ticket = self._ticket(name, connection, order, order.receiver, order.bases)
-        refuse_id(link, connection, ticket, now)
+        refuse_id(link, connection, _of_try(ticket, order), now)
+
+    def gave_up(self, connection: ClientConnection, said: client.GaveUp, now: int) -> None:
+        name = f"{connection.flow}/{said.id}"
+        ticket = self._ticket(name, connection, said, said.receiver, ())
+        why = replace(refusal(said.reason), cause=said.cause, limit=said.limit)
+        self._links.waiting.has_ended(name)
+        if link := self._links.to(said.peer):
+            link.tally.gave_up(connection, ticket, why, now)
+        else:
+            self._links.totals.refused("", connection.flow, ticket, why, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.to(request.peer)
@@ -173,7 +209,7 @@ class Ordering:
         self,
         name: str,
         connection: ClientConnection,
-        request: client.Order | client.GetQuote,
+        request: client.Order | client.GetQuote | client.GaveUp,
         receiver: str,
         bases: tuple[Basis, ...],
     ) -> Ticket:
@@ -182,11 +218,30 @@ class Ordering:
         return Ticket(name, receiver, terms, bases, app.usable_weight, app.id, request.window)
 
 
+def _of_try(ticket: Ticket, order: client.Order) -> Ticket:
+    if order.called is None:
+        return ticket
+    return replace(ticket, waited_us=max(order.submitted - order.called, 0) // US)
+
+
 def _may_make_up(connection: ClientConnection, order: client.Order) -> bool:
     """Such an ID names its client. A ticket's also names its peer, so no other link can have it."""
     ticket = parse_ticket(order.id)
     is_elsewhere = ticket and ticket.peer != order.peer
     return order.id.startswith(connection.client + MADE_UP) and not is_elsewhere
+
+
+def _why_call_failed(
+    record: Record, connection: ClientConnection, ticket: Ticket, submitted: int
+) -> Reason | None:
+    """An earlier try of the same call was admitted after all, and so has been its one order."""
+    earlier, waited_us = record.ticket.waited_us, ticket.waited_us
+    if earlier is None or waited_us is None or record.submitted in (None, submitted):
+        return None
+    is_same_call = abs((record.submitted or 0) - submitted + (waited_us - earlier) * US) < US
+    if not (is_same_call and record.holder.client == connection.client):
+        return None
+    return (record.verdict and record.verdict.reason) or record.failure or Reason.LINK_DOWN
 
 
 def _place_again(
@@ -199,7 +254,9 @@ def _place_again(
     now: int,
 ) -> None:
     """The link already has an order of this name. Only the request that made it is a retry."""
-    if not is_same_order(order.record.ticket, ticket):
+    if why := _why_call_failed(order.record, connection, ticket, submitted):
+        link.tally.refuse(connection, ticket, Quote(0.0, why), now)
+    elif not is_same_order(order.record.ticket, ticket):
         refuse_id(link, connection, ticket, now)
     elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))

@@ -273,6 +273,12 @@ class Parking:
                 return end
         return None
 
+    def is_unwanted(self, end: End, name: str, app: str) -> bool:
+        """Whether a request that would end this order of the application is waiting."""
+        waiting = self.orders[end].by_order.get(name, ()) if end in self.orders else ()
+        ending = (each for each in waiting if type(each.request) in (client.Cancel, client.Verdict))
+        return any(e.connection.app == app or self._is_operator(e.connection) for e in ending)
+
     def ends_of(self, connection: ClientConnection) -> list[End]:
         """The links for which any of this connection's requests are waiting."""
         return [end for end, queue in self.orders.items() if connection in queue.counts]

@@ -51,7 +51,8 @@ def refuse_id(
 ) -> None:
     """It is counted, but the tally must not remember it, as the name may be another order's."""
     connection.send(Refused(ticket.name, quote := refusal(reason), id_may_be_in_use=is_in_doubt))
-    link.end.host.totals.refused(link.end.link, connection.flow, ticket, quote, now)
+    if ticket.waited_us is None:
+        link.end.host.totals.refused(link.end.link, connection.flow, ticket, quote, now)
 
 
 def _as_stored(ticket: Ticket, found: Recalled) -> Ticket:

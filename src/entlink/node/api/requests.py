@@ -9,7 +9,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
-from entlink.model.refusals import refusal
+from entlink.model.refusals import NO_REFUSALS, refusal
 from entlink.model.time import NEVER
 from entlink.node.api import absences, cancels, reports
 from entlink.node.api.absences import is_about, made_no_order
@@ -64,6 +64,7 @@ class Requests:
             client.Retire: links.retire,
             client.Cancel: partial(cancels.handle, links, clients),
             client.WatchCancels: links.waiting.watch,
+            client.GaveUp: self._gave_up,
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
@@ -182,6 +183,12 @@ class Requests:
     def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):
             self.ordering.quote(connection, request, now)
+
+    def _gave_up(self, connection: ClientConnection, request: client.GaveUp, now: int) -> None:
+        if objection := request.terms.objection or _objection_to_reason(request.reason):
+            connection.reject(client.Error("invalid", objection))
+        else:
+            self.ordering.gave_up(connection, request, now)
 
     def _get_receiver(
         self, connection: ClientConnection, request: client.GetReceiver, now: int
@@ -484,6 +491,10 @@ def _links_of(pairs: list[str]) -> Iterable[str]:
 
 def _refuse_hello(connection: ClientConnection, _: client.Hello, now: int) -> None:
     connection.reject(client.Error("invalid", "`hello` comes only once"))
+
+
+def _objection_to_reason(reason: Reason) -> str | None:
+    return f"no order is refused as `{reason}`" if reason in NO_REFUSALS else None
 
 
 def _objection_to(bases: tuple[Basis, ...]) -> str | None:

@@ -1,4 +1,9 @@
-"""Orders and quotes that this end has put to the lead, until they are answered."""
+"""Orders and quotes that this end has put to the lead, until they are answered.
+
+An order that is admitted and then refused has used its ID up. That must not befall the try of a
+call that waits. So its receiver's node first keeps a place for it, and this end awaits its answer
+for as long as its client does.
+"""
 
 from collections import Counter
 
@@ -11,17 +16,19 @@ from entlink.link.line import last_call
 from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
-from entlink.model.names import MADE_UP, flow_of
+from entlink.model.names import MADE_UP
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
 from entlink.model.time import MS, SECOND
 from entlink.node.api.parking import Parking
 from entlink.node.connection import ClientConnection
 from entlink.node.service.phases import Phases
+from entlink.node.service.prospects import last_answer_ns
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
+from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Quoted, Refused
-from entlink.wire.peer_messages import Attendance, Request
+from entlink.wire.peer_messages import Attendance, FreePlace, Place, Request, WantPlace
 from entlink.wire.records import RecordedVerdict, Ticket
 
 _LINK_DOWN = refusal(Reason.LINK_DOWN)
@@ -31,6 +38,7 @@ _STALE_CLOCK_NS = SECOND
 
 class _Asked(Struct):
     request: Request
+    flow: str
     connection: ClientConnection | None
     """This is None once the client has been refused for want of an answer."""
     ref: int | None
@@ -44,11 +52,13 @@ class _Asked(Struct):
     """What the client was told for want of an answer."""
     is_in_line: bool = False
     """Whether this end has yet to put the request to the lead."""
+    wants_place: bool = False
+    awaits_place: bool = False
 
 
 def is_same_order(one: Ticket, other: Ticket) -> bool:
-    """The application's weight is ignored, as it may have changed between the two requests."""
-    return replace(one, weight=other.weight) == other
+    """The application's weight may have changed between the two requests, and only one may wait."""
+    return replace(one, weight=other.weight, waited_us=other.waited_us) == other
 
 
 class Placing:
@@ -71,8 +81,8 @@ class Placing:
         unchecked: tuple[str, ...] = (),
     ) -> None:
         end, ticket = self._end, request.ticket
-        asked = _Asked(request, connection, ref, deadline, end.config.removals, unchecked)
-        earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
+        earlier, flow = self.asked.get(ticket.name), connection.flow
+        asked = _Asked(request, flow, connection, ref, deadline, end.config.removals, unchecked)
         count = self._by_flow.get(flow, 0)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -91,12 +101,16 @@ class Placing:
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line, asked.removals = earlier.is_in_line, earlier.removals
+                asked.wants_place, asked.awaits_place = earlier.wants_place, earlier.awaits_place
                 asked.unchecked = earlier.unchecked
             elif ticket.terms.start_ms is not None and self._has_stale_clock(now):
                 asked.is_in_line = True
                 self._read_clock(request, now)
             elif end.leads:
-                end.role.tell(request, now)
+                if ticket.waited_us is None:
+                    end.role.tell(request, now)
+                else:
+                    self._put(asked, now)
             elif (line := end.host.line).must_wait(flow, ticket, now):
                 asked.is_in_line = True
                 end.ration.order_came()
@@ -151,7 +165,25 @@ class Placing:
         if is_too_late or asked.connection is None:
             self.answered(name, self._end.host.line.refusal(request.ticket, now), now)
         else:
-            self._end.role.tell(request, now)
+            self._put(asked, now)
+
+    def _put(self, asked: _Asked, now: int) -> None:
+        end, request = self._end, asked.request
+        if end.leads and request.ticket.waited_us is not None:
+            asked.wants_place = asked.awaits_place = True
+            end.peer.send(WantPlace(request.ticket), Pace.TWICE)
+        else:
+            end.role.tell(request, now)
+
+    def on_place(self, place: Place, now: int) -> None:
+        asked = self.asked.get(place.name)
+        if not (asked and asked.awaits_place and asked.request.ticket.waited_us == place.waited_us):
+            return  # It answers a try that was given up, whose place will lapse.
+        asked.awaits_place = False
+        if place.refusal:
+            self._tell(self._close(place.name), place.refusal, now)
+        else:
+            self._end.role.tell(asked.request, now)
 
     def reconnect(self, order: LinkOrder, connection: ClientConnection, now: int) -> None:
         """The holder has placed its order again, not having heard the answer."""
@@ -165,7 +197,9 @@ class Placing:
 
     def answered(self, name: str, quote: Quote, now: int) -> None:
         if name in self.asked:
-            self._tell(self._close(name), quote, now)
+            self._tell(asked := self._close(name), quote, now)
+            if asked.wants_place:
+                self._end.peer.send(FreePlace(name), Pace.URGENT)
 
     def ask_again(self, now: int) -> None:
         """A new session has caught up, so what is still unknown was never acknowledged.
@@ -182,7 +216,7 @@ class Placing:
             elif asked.removals < self._end.config.removals:
                 self.answered(name, refusal(Reason.NO_SUCH_LINK), now)
             elif not asked.is_in_line:
-                self._end.role.tell(asked.request, now)
+                self._put(asked, now)
 
     def admitted(self, order: LinkOrder, now: int) -> None:
         """Connect the order to the client that asked."""
@@ -230,7 +264,13 @@ class Placing:
         if order and (order.record.book or order.record.committed) and self._end.leads:
             self._close(name)
             return
+        if now < (until := self._patient_until(asked)):
+            self._end.alarms[self._give_up, name] = min(now + ANSWER_PATIENCE_NS, until)
+            return
         asked.refusal = self._why_unanswered(asked.request.ticket.terms, now)
+        if asked.awaits_place:
+            self.answered(name, asked.refusal, now)
+            return
         self._tell(asked, asked.refusal, now, final=False)
         asked.connection = None
         if asked.ref is not None:
@@ -239,6 +279,16 @@ class Placing:
             self.admitted(order, now)
             self._readers.detach(order, now)
         self._parking.retry(self._end, name, now)
+
+    def _patient_until(self, asked: _Asked) -> int:
+        """A waiting call's try that may have been admitted is given up only with its call."""
+        end, (ticket, connection) = self._end, (asked.request.ticket, asked.connection)
+        if ticket.waited_us is None or not connection or asked.is_in_line or asked.awaits_place:
+            return 0
+        is_gone = connection.closed and not end.host.is_alive(asked.request.lifeline)
+        if is_gone or self._parking.is_unwanted(end, ticket.name, connection.app):
+            return 0
+        return connection.clock.expected_at(asked.deadline) - last_answer_ns(ticket.terms)
 
     def _why_unanswered(self, terms: Terms, now: int) -> Quote:
         """A peer that is late for one order may only have stalled, so its link is not down."""
@@ -252,8 +302,8 @@ class Placing:
         del self._end.host.link_of_request[name]
         if self._parking.orders:
             self._parking.answered(self._end, name)
-        count_down(self._by_flow, flow_of(name))
-        return self.asked.pop(name)
+        count_down(self._by_flow, (asked := self.asked.pop(name)).flow)
+        return asked
 
     def _tell(self, asked: _Asked, quote: Quote, now: int, *, final: bool = True) -> None:
         if asked.connection is None:

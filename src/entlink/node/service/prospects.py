@@ -3,8 +3,14 @@
 from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
-from entlink.model.orders import Reason
+from entlink.model.orders import Reason, Terms
 from entlink.model.refusals import GIVEN_UP
+from entlink.model.time import MS
+
+
+def last_answer_ns(terms: Terms) -> int:
+    """A call that waits is answered so long before its deadline, when its client still listens."""
+    return min(terms.deadline_ns // 2, 100 * MS)
 
 
 def is_called_off(end: End, order: LinkOrder) -> bool:

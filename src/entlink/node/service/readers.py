@@ -21,6 +21,7 @@ from entlink.node.service import handover, losses, statements
 from entlink.node.service.prospects import (
     is_accepted,
     is_called_off,
+    last_answer_ns,
     may_be_served,
     reason_to_give_up,
     why_given_up,
@@ -289,8 +290,10 @@ class Readers(metaclass=Slotted):
             given_up = given_up or Reason.NO_SUCH_LINK
         if given_up or not is_accepted(order):  # The client may have missed that refusal.
             if not (record.ended and replica.is_safe(order)):
-                alarm = self._give_up_on_receiver, order
-                self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
+                alarm, at = (self._give_up_on_receiver, order), now + VERDICT_GRACE_NS
+                if record.ticket.waited_us is not None and order.expires:
+                    at = order.expires - last_answer_ns(order.terms)
+                self._end.alarms.setdefault(alarm, at)
                 return False
             if may_be_served(order) or (record.both_ends_restarted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.

@@ -10,6 +10,7 @@ from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
 from entlink.node.connection import ClientConnection
+from entlink.node.service.places import KeptPlaces
 from entlink.node.service.readers import Readers
 from entlink.node.service.seat import offered_at
 from entlink.wire.channel import Pace
@@ -23,6 +24,7 @@ class Receiving:
         self._end = end
         self._readers = readers
         self._clients = clients
+        self.places = KeptPlaces(end, self._receiver_for)
         self._listening_since = self._awaits_clients_until = 0
         self._unwanted: set[LinkOrder] = set()  # No connection accepts these.
         self._put_off: dict[LinkOrder, None] = {}
@@ -36,10 +38,16 @@ class Receiving:
             self._awaits_clients_until = now + VERDICT_GRACE_NS
 
     def objection(self, ticket: Ticket, now: int) -> Reason | None:
+        if ticket.waited_us is not None:
+            return self.places.keep(ticket, now)
         receiver = self._clients.receiver(
             ticket.receiver, ticket.name, ticket.terms, now, reserves=False
         )
         return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else None
+
+    def _receiver_for(self, ticket: Ticket, now: int) -> ClientConnection | Reason:
+        receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms, now)
+        return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else receiver
 
     def _reason(self, reason: Reason, ticket: Ticket, now: int) -> Reason:
         """A node that has just restarted cannot yet know who accepts orders."""
@@ -49,19 +57,41 @@ class Receiving:
 
     def admitted(self, order: LinkOrder, now: int) -> None:
         """Accept a new order for its receiver, or have it failed."""
-        receiver = self._clients.receiver(order.app, order.name, order.terms, now)
+        ticket = order.record.ticket
+        if ticket.waited_us is not None and self._admitted_after_waiting(order, now):
+            return
+        receiver = self._clients.receiver(order.app, order.name, ticket.terms, now)
         if self._end.host.draining:  # The lead did not know yet.
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
-            self._end.cancel(order, self._reason(receiver, order.record.ticket, now), now)
+            self._end.cancel(order, self._reason(receiver, ticket, now), now)
         elif order.record.book in self._end.tickets.misaddressed:
             self._end.cancel(order, Reason.NOT_ACCEPTING, now)
-        elif not self._end.leads and not self._has_time(order.record.ticket, now):
+        elif not self._end.leads and not self._has_time(ticket, now):
             self._end.cancel(order, Reason.OVERLOADED, now)
         else:
             is_awaited = order.record.book and not self._end.leads
             self._accept(order, receiver, Pace.TWICE if is_awaited else Pace.LATER)
             self._readers.open(order, receiver)
+
+    def _admitted_after_waiting(self, order: LinkOrder, now: int) -> bool:
+        """Its place was kept, so it is not turned away. If that is gone, it awaits the next.
+
+        Returns False for an order on a ticket, which is served at once, or else never.
+        """
+        end, record = self._end, order.record
+        if record.book:
+            self.places.free(order.name, now)
+            return False
+        if not end.leads:
+            self._has_time(record.ticket, now)
+        if receiver := self.places.receiver_of(record.ticket, now):
+            self._accept(order, receiver, Pace.LATER)
+            self._readers.open(order, receiver)
+        else:
+            self._readers.detach(order, now)
+        self.places.free(order.name, now)
+        return True
 
     def _has_time(self, ticket: Ticket, now: int) -> bool:
         """The lead has admitted an order that did not wait in this node's line."""

@@ -143,9 +143,24 @@ class Tally:
         )
         self._room.put(self._refusals[flow], ticket.name, refusal, now)
         self._oldest_at = min(self._oldest_at, now)
-        if not is_counted:
+        if not is_counted and ticket.waited_us is None:
             self._totals.refused(self._link, flow, ticket, quote, now)
             self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
+
+    def gave_up(self, connection: ClientConnection, ticket: Ticket, why: Quote, now: int) -> None:
+        """Count a call that has waited in vain. None of its tries was counted."""
+        name, flow, last = ticket.name, connection.flow, self.refusal_of(ticket.name)
+        if last and (told := last.answer.quote).reason is why.reason and told.cause is why.cause:
+            why = told  # That has the link's chance and offers.
+        noted = Refusal(ticket.terms, Refused(name, why), connection.client, 0, None, ticket.app_id)
+        may_name_an_order = why.reason is Reason.ID_IN_USE or (last and last.submitted is None)
+        if not may_name_an_order:
+            noted = noted._replace(submitted=last and last.submitted)
+            self._refusals.setdefault(flow, Recent(_REMEMBERED_REFUSALS)).put(name, noted, now)
+        self._oldest_at = min(self._oldest_at, now)
+        self._totals.refused(self._link, flow, ticket, why, now)
+        kind: Kind = connection.app, "refused", why.reason, why.cause
+        self._note(kind, NotedSetback(ticket, why.chance, now, noted))
 
     def _may_lack(self, name: str, now: int, *, is_cut_off: bool) -> bool:
         """Whether there may be an order of this name that this end cannot answer for."""

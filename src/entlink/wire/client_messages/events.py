@@ -39,6 +39,7 @@ class CalledOff(BaseEvent):
     """Somebody has cancelled this name, so end the calls that wait to place an order with it."""
 
     order: str
+    """If it is empty, the node has forgotten the name, so end every call that has its own ID."""
     at: int
     """When that was, on the client's clock. A call that began later goes on."""
 

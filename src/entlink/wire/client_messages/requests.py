@@ -5,7 +5,16 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from entlink.model.names import CLIENT_PATTERN, NAME_PATTERN, ORDER_ID_PATTERN
-from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Reason, Terms
+from entlink.model.orders import (
+    MAX_HOLD_MS,
+    MAX_PAIRS,
+    Bases,
+    Cause,
+    LimitName,
+    Lost,
+    Reason,
+    Terms,
+)
 from entlink.model.physics import Basis, X, Z
 from entlink.model.tickets import MAX_NUMBER
 from entlink.wire.program_messages import Operation
@@ -129,10 +138,29 @@ class Order(_Request, omit_defaults=True):
     window: OptionalId = ""
     """The ID of this application's open window on that link, if the order is to use one."""
     called: Count | None = None
-    """If the client will try this ID again after a refusal: when it began to wait.
+    """If the client will try again after a refusal: when it began to wait.
 
-    The order is refused as `cancelled` if anyone has cancelled its name since then.
+    Such a try may have no answer until shortly before its deadline, and its refusal is not counted.
+    It is refused as `cancelled` if anyone has cancelled its name since then.
     """
+
+
+class GaveUp(_Request, omit_defaults=True):
+    """A call whose tries had `called` has ended with this refusal. It has no answer."""
+
+    id: OrderId
+    """That of its last try, or a new one if it made none."""
+    peer: Name
+    receiver: Name
+    terms: Terms
+    """The call's own, with its whole deadline."""
+    reason: Reason
+    cause: Cause | None = None
+    """As in the refusal's `quote`."""
+    limit: LimitName | None = None
+    """As in the refusal's `quote`."""
+    window: OptionalId = ""
+    """As in `order`."""
 
 
 class WatchCancels(_Request):
@@ -141,6 +169,8 @@ class WatchCancels(_Request):
     peer: Name
     since: Count
     """When the first of them began. The node also repeats the cancels since then."""
+    heard: Count = 0
+    """The latest `at` of any `called_off` that the client has had."""
 
 
 class GetQuote(_Question, omit_defaults=True):
@@ -442,5 +472,5 @@ Request = (
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
     | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage | Retire | Noted
-    | Reserve | GetWindows | CancelWindow | WatchCancels
+    | Reserve | GetWindows | CancelWindow | WatchCancels | GaveUp
 )  # fmt: skip

@@ -1,0 +1,13 @@
+# Service levels counted each try of a waiting call
+
+**Found by.** A test on real processes.
+
+**How it showed.** Six calls were all fulfilled, and `entlink levels` showed most orders as refused. A call with its own ID that waited in vain was not counted at all.
+
+**Cause.** Nothing told the node that a request was a try.
+
+**Fix.** Each try says when its call began. The node counts no try, and the client reports a call that ends refused. A row's wait runs from the call.
+
+**Cost.** A call whose client dies while it waits is not counted.
+
+**Test.** tests/virtual/test_waiting_calls.py.
