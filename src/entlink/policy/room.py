@@ -38,14 +38,15 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
     """Whether other flows' orders would still fit beside the entry, or fit as well as before.
 
     No room is kept for an order that an idle link would refuse. And an idle link takes an order
-    that is soon over, or that the others are unlikely to meet. A few held qubits are a newcomer's.
+    that is soon over, or that the others are unlikely to meet. A newcomer's few held qubits
+    need leave no room for a set that would take those of the reserve.
     """
     queue = schedule.queue
-    if entry.plan.kept_ns > BRIEF_HOLD_NS and schedule.calendar.is_newcomers(
-        of_entry(entry, now), now
-    ):
-        return True
     examples = [flow for flow in room.examples if needs_room(schedule, flow.job)]
+    most = (1 - schedule.reserve) * schedule.link.qubits
+    narrow = [flow for flow in examples if not flow.plan.is_set or flow.plan.pairs <= most]
+    if len(narrow) < len(examples) and schedule.calendar.is_newcomers(of_entry(entry, now), now):
+        examples = narrow
     is_idle = not queue.entries and schedule.standing.part < schedule.reserve
     if is_idle and entry.plan.kept_ns < shares.shortest_ns / 2:
         return True
@@ -108,12 +109,12 @@ def blame_timed_sets(
     """Limit the flows without whose timed sets the refused job `gets_in`, whatever its kind.
 
     If some flows' sets would keep it out by themselves, only those flows are to blame. No flow
-    is limited for one that would have more than its share, its bookings included.
+    is limited for one that would have more than its share, its bookings included. A window
+    counts as a flow of its own, which is never over its share.
     """
-    queue, own = schedule.queue, shares.flows.get(job.flow)
-    others = {
-        e: shares.seated[e.job] for e in queue.timed if e.job.flow != job.flow and not e.job.window
-    }
+    queue, own = schedule.queue, None if job.window else shares.flows.get(job.flow)
+    rivals = (e for e in queue.timed if not e.job.window and (job.window or e.job.flow != job.flow))
+    others = {entry: shares.seated[entry.job] for entry in rivals}
 
     def fits_beside(flow: Flow | None) -> bool:
         with queue.without({entry for entry, its in others.items() if its is not flow}, now):
@@ -126,7 +127,7 @@ def blame_timed_sets(
     if job.terms.periods or is_booking(job.terms):
         booked += plan.alone.time[0] / (job.terms.period_ns or job.terms.deadline_ns)
     share = job.weight / (job.weight + sum([flow.job.weight for flow in flows]))
-    if booked > share or not fits_beside(None):
+    if (booked > share and not job.window) or not fits_beside(None):
         return
     if len(flows) > 1:
         flows = [flow for flow in flows if not fits_beside(flow)] or flows
