@@ -90,7 +90,7 @@ class Timeline:
     def own_peak(self, claims: list[Claim], span: Claim) -> float:
         """The most that the span's flow has."""
         most = 0.0
-        for each in stretches(claims, span):
+        for each in stretches(claims, span) if claims or span.flow in self._changes else ():
             first, last = self._range(each)
             most = max(most, each.own + max(self._of(span.flow)[first:last]))
         return most
