@@ -989,6 +989,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [Usage left out an order that still ran on a returning disk](running-order-of-returning-disk-is-left-out.md)
 - [`entlink usage` crashed while the nodes still ran 0.4.0](usage-crashes-before-the-upgrade.md)
 - [A list of windows looked whole, and showed one of a removed link as served](window-lists-look-whole.md)
+- [The dashboard showed short or old figures as whole](dashboard-shows-short-figures.md)
 - [`status` counted its own waits against the nodes](status-counts-its-own-waits.md)
 
 ## Hardware drivers

@@ -161,6 +161,7 @@ def test_a_node_that_cannot_start_is_shown_with_the_cause_and_no_restart(cluster
         cause = f"it cannot start: cannot listen on {node.host} port {node.port}"
         eventually(lambda: cause in why(run("status", "--json", "--timeout", "0.2")[1]))
         eventually(lambda: cause in why(dashboard.json("api/network")["overview"]))
+        eventually(lambda: dashboard.json("api/links/b:c")["link"]["state"] == "down")
     eventually(lambda: dashboard.json("api/network")["overview"]["health"] == "ok")
     assert not dashboard.json("api/network")["unrest"]["restarted"]
     assert {death.part for death in cluster.supervisor.deaths()} == {"c"}

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,6 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from entlink import Refused
 from entlink.cli import main
 from entlink.monitor import watch
+from tests.support.commands import command
 from tests.support.monitor import eventually, running_dashboard
 
 PATIENT = {"min_fidelity": 0.5, "deadline_ms": 600_000}
@@ -154,3 +156,22 @@ def test_history_is_bounded_and_a_lost_network_file_is_logged_once(cluster, monk
     seen = asyncio.run(histories())
     assert max(map(len, seen.values())) == 3
     assert caplog.text.count("still watching the network as it was") == 1
+
+
+@pytest.mark.parametrize("peer", ["b", "nobody"])
+def test_the_store_s_refusals_are_listed_though_no_node_counts_them(cluster, alice, peer):
+    with pytest.raises(Refused) as refused:
+        alice.create_keep(peer, "bob", pairs=1, min_fidelity=0.9999, deadline_ms=60_000)
+    assert command(cluster.layout, "restart", "a") == 0
+    with running_dashboard(cluster.layout) as dashboard:
+        eventually(lambda: refused.value.order in dashboard.get("api/refusals/alice")[1])
+
+
+def test_a_link_s_windows_are_shown_while_an_end_is_down(cluster, alice, dashboard):
+    start = datetime.now(UTC) + timedelta(days=1)
+    window = alice.reserve(
+        "b", pairs_per_s=1, qubits=0, start=start, end=start + timedelta(hours=1)
+    )
+    eventually(lambda: command(cluster.layout, "windows") == 0)
+    cluster.supervisor.kill("a")
+    eventually(lambda: window.name in dashboard.get("api/links/a:b/windows")[1])

@@ -43,12 +43,15 @@ def page(dashboard):
     with playwright.sync_playwright() as driver:
         browser = driver.chromium.launch(executable_path=CHROMIUM, args=QUIET)
         page = browser.new_page(viewport={"width": 1600, "height": 1000})
+        page.allowed = []  # statuses of requests that are meant to fail
         page.on("pageerror", complaints.append)
         page.on("console", complaints.append)
         page.on("request", lambda request: urls.append(request.url))
         yield page
         browser.close()
-    assert not complaints
+    assert [
+        c for c in complaints if not any(f"status of {s}" in str(c) for s in page.allowed)
+    ] == []
     assert urls and all(url.startswith(dashboard.url) for url in urls)
 
 
@@ -87,7 +90,7 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     expect(page.locator("#ranking td")).to_have_text(["b:c", "down", *["unknown"] * 3])
     expect(page.locator("#focus dl:first-of-type dd")).to_have_text(["unknown"] * 4)
     expect(page.locator("#figures")).to_contain_text("≥")
-    expect(page.locator("#setbacks h2 small")).to_contain_text("1 silent node left out")
+    expect(page.locator("#setbacks h2 small")).to_contain_text("1 silent node may have more")
 
     cluster.supervisor.start("c")
     expect(page.locator("#health")).to_have_text("All links serving · 1 restart in the last 5 min")
@@ -521,12 +524,19 @@ def test_typing_an_application_s_name_shows_its_service(cluster, alice, dashboar
     expect(page.locator("#levels td")).to_contain_text(["a/alice", "a:b", "4", "3", "1", "0"])
     expect(page.locator("#levels td").first).to_be_in_viewport()
     subject.fill("<i>x")
-    expect(page.locator("#levels .scroll")).to_contain_text("No orders of “<i>x”")
+    expect(page.locator("#levels .scroll")).to_contain_text("no application or link “<i>x”")
+    subject.fill("bob")
+    expect(page.locator("#levels h2 small")).to_contain_text("of orders to bob")
     cluster.supervisor.kill("recorder.0")
     expect(page.locator("#health.overloaded")).to_have_text("All links serving · recorder.0: down")
     expect(page.locator("#hosts .warning")).to_contain_text("recorder.0 at")
     subject.fill("b:a")
     expect(page.locator("#levels dd").first).to_have_text("4")
+    expect(page.locator("#events")).to_contain_text("recorder.0")
+    cluster.supervisor.kill("recorder.1")
+    notice = "Could not ask the record store"
+    page.allowed.append("502")
+    expect(page.locator("#levels .scroll")).to_contain_text(notice)
 
 
 def test_a_link_shows_its_coming_days(cluster, alice, dashboard, page):

@@ -12,12 +12,10 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.cli.reserve import show
 from entlink.cli.selecting import add_filters, add_forms, check_names, selection_of, told
-from entlink.client.calls.windows import Window
 from entlink.model import windows as model
-from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
-from entlink.monitor.records import lacking_links, pages, store_of
+from entlink.monitor.records import lacking_links, pages, recorded_window, store_of
 from entlink.monitor.usage_report import some
 from entlink.runtime.config.network_file import load_network
 from entlink.wire.queries import GetUsage, ListWindows, UsageAnswer, WindowsAnswer
@@ -43,8 +41,7 @@ def run(args: argparse.Namespace) -> int:
         (link, _after_removals(w, network.removals.get(link, 0), through_s.get(link) or -NEVER))
         for link, w in rows
     ]
-    found = [Window.of(w, min({*ends_of(link)} - {origin_of(w.name)})) for link, w in rows]
-    show(found, is_json=args.json, is_csv=args.csv)
+    show([recorded_window(*row) for row in rows], is_json=args.json, is_csv=args.csv)
     doubt = f"The store may lack windows of {some(lacking)}. `entlink usage` says when, and why."
     return told([doubt] if lacking else [])
 

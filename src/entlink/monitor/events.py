@@ -63,7 +63,7 @@ class Events:
         self._unrest: list[NetworkEvent] = []  # Other events can push these out of `latest`.
         self._states: dict[str, str] = {}
         self._worked_on: set[str] = set()  # the links that have not served since planned work
-        self._host_states: dict[str, str] = {}
+        self._host_states: dict[str, str] = {}  # with the recorders'
         self._moves: set[Move] | None = None
         self._station_runs: dict[str, dict[tuple[str, int, int], int]] = {}
         """The last run that each node has reported for each of its stations.
@@ -141,10 +141,17 @@ class Events:
                 self._add(NetworkEvent(time_s, view.name, state, view.why))
 
     def _follow_places(self, overview: Overview, time_s: float) -> None:
-        for host in overview.takeover.hosts if overview.takeover else ():
-            if self._host_states.get(host.name, "up") != host.state:
-                self._add(NetworkEvent(time_s, host.name, host.state, host.why))
-            self._host_states[host.name] = host.state
+        hosts = overview.takeover.hosts if overview.takeover else ()
+        states: list[tuple[str, str, str | None]] = [(h.name, h.state, h.why) for h in hosts]
+        for recorder in overview.recorders:  # Its lesser troubles come and go with every restart.
+            state = recorder.state if recorder.state in ("down", "damaged", "stopped") else "up"
+            why = next(iter(recorder.troubles.values()), None) if state != "up" else None
+            self._host_states.setdefault(recorder.name, state)
+            states.append((recorder.name, state, why))
+        for name, now, why in states:
+            if self._host_states.get(name, "up") != now:
+                self._add(NetworkEvent(time_s, name, now, why))
+            self._host_states[name] = now
         for move in overview.moves:
             if self._moves is not None and move not in self._moves:
                 kind = "taken_over" if move.taken_from else "moved"

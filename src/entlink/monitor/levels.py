@@ -32,29 +32,49 @@ def first_hour_of_last(span: str) -> int:
     return int(time.time() // HOUR_S) - SPANS[span]
 
 
-async def of_last_day(
-    layout: Layout, network: Network, timeout_s: float
-) -> tuple[ServiceLevel, ...]:
+async def of_apps_and_links(store: StoreClient, of: Selection) -> tuple[ServiceLevel, ...]:
     """Each application's level, and then each link's."""
-    of = Selection(first_hour_of_last("day"))
-    with closing(StoreClient(layout, network, timeout_s, fresh=True)) as store:
-        of_apps = await _all(store, GetLevels(of, by_app=True))
-        return *of_apps, *await _all(store, GetLevels(of, by_link=True))
+    of_apps = await _all(store, GetLevels(of, by_app=True))
+    return *of_apps, *await _all(store, GetLevels(of, by_link=True))
 
 
 async def of_subject(
     layout: Layout, network: Network, timeout_s: float, span: str, name: str
 ) -> dict[str, object]:
-    """An application's or a link's level, and its busiest parts."""
+    """An application's or a link's level, and its busiest parts.
+
+    A bare name that has placed no order has the level of those that it was to receive.
+    """
     since = first_hour_of_last(span)
-    of_link = Selection(since, links=(link_name(*ends_of(name)),))
-    of = of_link if ":" in name else narrowed(Selection(since, apps=(name,)))
-    links = links_in(of, network.links)
+    if ":" in name:
+        tries = [Selection(since, links=(link_name(*ends_of(name)),))]
+    else:
+        node, _, app = name.rpartition("/")
+        tries = [narrowed(Selection(since, apps=(name,)))]
+        tries += [] if node else [Selection(since, receivers=(app,))]
+    links, parts = links_in(tries[0], network.links), list[ServiceLevel]()
     with closing(StoreClient(layout, network, timeout_s, fresh=True, links=links)) as store:
-        total = next(iter(await _all(store, GetLevels(of))), None)
-        parts = await _all(store, GetLevels(of, by_link=True, by_app=True)) if total else []
+        for of in tries:
+            if total := next(iter(await _all(store, GetLevels(of))), None):
+                parts = await _all(store, GetLevels(of, by_link=True, by_app=True))
+                break
     busiest = sorted(parts, key=lambda level: -level.asked)[:MAX_PARTS]
-    return {"since_s": since * HOUR_S, "total": total, "parts": busiest, "count": len(parts)}
+    return {
+        "since_s": since * HOUR_S,
+        "read_s": time.time(),
+        "total": total,
+        "parts": busiest,
+        "count": len(parts),
+        "are_received": bool(of.receivers),
+        "is_known": bool(total) or _has_name(network, name),
+    }
+
+
+def _has_name(network: Network, name: str) -> bool:
+    if ":" in name:
+        return link_name(*ends_of(name)) in {*network.links, *network.removals}
+    node, _, app = name.rpartition("/")
+    return any(node in ("", at) and app in each.applications for at, each in network.nodes.items())
 
 
 async def _all(store: StoreClient, question: GetLevels) -> list[ServiceLevel]:

@@ -6,6 +6,9 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from entlink.client.calls.windows import Window
+from entlink.model import windows
+from entlink.model.names import ends_of, origin_of
 from entlink.monitor.hosts import survey_hosts
 from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
@@ -69,3 +72,7 @@ def lacking_links(
     states = {each.link: each.state for each in store.ask(question, queries.UsageAnswer).links}
     expected = {*states, *links_in(of, links)}
     return sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))
+
+
+def recorded_window(link: str, window: windows.Window) -> Window:
+    return Window.of(window, min({*ends_of(link)} - {origin_of(window.name)}))

@@ -88,7 +88,7 @@ class Routes:
             case ["api", "network"]:
                 return _network(snapshot)
             case ["api", "refusals", *words]:
-                groups = groups_in(snapshot.readings, "/".join(words).split())
+                groups = groups_in(snapshot.readings, "/".join(words).split(), snapshot.setbacks)
                 listed = {"count": len(groups), "groups": groups[:MAX_GROUPS]}
                 silent = [node.name for node in snapshot.overview.nodes if node.state in UNANSWERED]
                 return _json({"version": VERSION, **listed, "silent": silent})

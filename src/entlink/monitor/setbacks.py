@@ -3,20 +3,24 @@
 import math
 import re
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from heapq import nlargest
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Cause, Reason
 from entlink.monitor.meanings import label, meaning
 from entlink.monitor.probe import Reading
 from entlink.monitor.records import pages
-from entlink.runtime.recorder.asking import BlockingStoreClient
+from entlink.runtime.recorder.asking import BlockingStoreClient, StoreClient
 from entlink.wire.client_messages import Report, Setback, Setbacks
 from entlink.wire.queries import GetRefusals, RefusalsAnswer, Selection
 from entlink.wire.queries import Setbacks as RecordedSetbacks
+from entlink.wire.usage import HOUR_MS
 
+MAX_RECORDED = 1000
 _SPELT_REASON = re.compile(
     "|".join(rf"\b{reason}\b".replace("_", r"\s+") for reason in Reason if "_" in reason),
     re.IGNORECASE,
@@ -40,6 +44,10 @@ class Group(Struct, frozen=True):
     receivers: list[str] = []
     """The applications that its latest orders were meant for."""
 
+    @property
+    def kind(self) -> tuple[object, ...]:
+        return self.node, self.app, self.link, self.outcome, self.reason, self.cause
+
     def labels(self) -> set[str]:
         """The names that a filter can find it by."""
         lead, follower = ends_of(self.link)
@@ -50,16 +58,26 @@ class Group(Struct, frozen=True):
         return {*filter(None, fate), *where, *who, *(each.order for each in self.recent)}
 
 
-def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> list[Group]:
-    """What the nodes have counted since they started."""
-    groups = [
+def groups_in(
+    readings: Mapping[str, Reading],
+    words: Collection[str] = (),
+    recorded: Iterable[RecordedSetbacks] = (),
+) -> list[Group]:
+    """What the nodes have counted since they started, or a store has `recorded` if that is more."""
+    counted = (
         _group(node, link_name(node, link.peer), each, each.recent, each.receivers)
         for node, reading in readings.items()
         if isinstance(reading, Report)
         for link in reading.links + reading.removed_links
         for each in link.setbacks
-    ]
-    return chosen(groups, words, _nodes_in(readings))
+    )
+    groups = {group.kind: group for group in counted}
+    for group in map(_of_the_store, recorded):
+        own = groups.get(group.kind, group)
+        groups[group.kind] = replace(
+            own if own.recent else group, count=max(own.count, group.count)
+        )
+    return chosen([*groups.values()], words, _nodes_in(readings))
 
 
 def chosen(groups: list[Group], words: Collection[str], nodes: set[str]) -> list[Group]:
@@ -90,13 +108,28 @@ def _nodes_in(readings: Mapping[str, Reading]) -> set[str]:
 
 def recorded_groups(store: BlockingStoreClient, of: Selection) -> Iterator[Group]:
     for page in pages(store, GetRefusals(of), RefusalsAnswer):
-        for each in page.groups:
-            recent = [
-                Setback(one.order, one.terms, one.quote.chance, _age_s(one.at_ms))
-                for one in each.recent
-            ]
-            receivers = sorted({one.receiver for one in each.recent})
-            yield _group(each.node, each.link, each, recent, receivers)
+        yield from map(_of_the_store, page.groups)
+
+
+async def latest_recorded(store: StoreClient, of: Selection) -> tuple[RecordedSetbacks, ...]:
+    """The kinds that have occurred last."""
+
+    def last_ms(each: RecordedSetbacks) -> int:
+        return each.recent[0].at_ms if each.recent else each.last_hour * HOUR_MS
+
+    found, after = list[RecordedSetbacks](), ""
+    while True:
+        page = await store.ask(GetRefusals(of, after), RefusalsAnswer)
+        found = nlargest(MAX_RECORDED, found + page.groups, key=last_ms)
+        if not (after := page.next or ""):
+            return tuple(found)
+
+
+def _of_the_store(each: RecordedSetbacks) -> Group:
+    recent = [
+        Setback(one.order, one.terms, one.quote.chance, _age_s(one.at_ms)) for one in each.recent
+    ]
+    return _group(each.node, each.link, each, recent, sorted({one.receiver for one in each.recent}))
 
 
 def _age_s(at_ms: int) -> float:

@@ -6,7 +6,7 @@ import math
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection
-from contextlib import aclosing, suppress
+from contextlib import aclosing, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -32,13 +32,17 @@ from entlink.monitor.probe import (
     with_failed_starts,
 )
 from entlink.monitor.recorders import RecorderReading, read_recorders
+from entlink.monitor.records import recorded_window
+from entlink.monitor.setbacks import latest_recorded
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import peek_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.desk import failed_starts
+from entlink.runtime.recorder.asking import StoreClient
 from entlink.wire.client_messages import Report
-from entlink.wire.queries import ServiceLevel
+from entlink.wire.queries import ListWindows, Selection, ServiceLevel, Setbacks, WindowsAnswer
+from entlink.wire.usage import HOUR_S
 
 POLLS_PER_S = 100
 """By default, over all nodes."""
@@ -83,6 +87,8 @@ class NetworkSnapshot(Struct, frozen=True):
     """Nodes whose states are from before a poll that they have yet to answer."""
     levels: tuple[ServiceLevel, ...] = ()
     """Of the last day. There are none while no store answers."""
+    setbacks: tuple[Setbacks, ...] = ()
+    """Of the last day, as a store last had them."""
 
 
 @dataclass
@@ -137,6 +143,7 @@ class Watcher:
         self._stores: dict[str, RecorderReading] = {}
         self._failed_starts: dict[str, str] = {}
         self._levels: tuple[ServiceLevel, ...] = ()
+        self._setbacks: tuple[Setbacks, ...] = ()
         self._asking_levels = asyncio.Semaphore(_LEVELS_AT_ONCE)
         self._hubs: dict[str, set[str]] = {}
         """The neighbours of each silent node that may have several workers."""
@@ -185,7 +192,8 @@ class Watcher:
         network, (lead, follower) = self._network, ends_of(link)
         peers = {a: b for a, b in ((lead, follower), (follower, lead)) if a in self._probes}
         readings = await asyncio.gather(*(self._probes[a].inspect(b) for a, b in peers.items()))
-        return link_detail(network, link, dict(zip(peers, readings, strict=True)), self._takeover)
+        told = with_failed_starts(dict(zip(peers, readings, strict=True)), self._failed_starts)
+        return link_detail(network, link, told, self._takeover)
 
     def _match_pollers(self, group: asyncio.TaskGroup) -> None:
         for node in self._pollers.keys() - self._watched:
@@ -227,15 +235,19 @@ class Watcher:
         """The store sums up the running hour for each question, so it is asked seldom."""
         while True:
             began_s = time.monotonic()
+            of = Selection(levels.first_hour_of_last("day"))
             try:
-                self._levels = await levels.of_last_day(
-                    self._layout, self._network, self._timeout_s
-                )
+                with closing(self._store(fresh=True)) as store:
+                    self._levels = await levels.of_apps_and_links(store, of)
+                    self._setbacks = await latest_recorded(store, of)
             except NetworkError:
                 self._levels = ()
             await asyncio.sleep(
                 _LEVELS_EVERY * max(self.interval_s, (time.monotonic() - began_s) / 3)
             )
+
+    def _store(self, *, fresh: bool) -> StoreClient:
+        return StoreClient(self._layout, self._network, self._timeout_s, fresh=fresh)
 
     async def windows_of(self, link: str) -> dict[str, object]:
         """It has a connection of its own, as a link that is down keeps the answer waiting."""
@@ -244,7 +256,13 @@ class Watcher:
             return {"failure": f"no link {link} is watched"}
         question = partial(AsyncClient.windows, peer=min({*ends} - {node}))
         found = await ask(self._layout, node, lambda probe: probe.ask(question), self._timeout_s)
-        return {"failure": found.why} if isinstance(found, NoAnswer) else {"windows": found}
+        if not isinstance(found, NoAnswer):
+            return {"windows": found}
+        coming = ListWindows(Selection(int(time.time()) // HOUR_S, links=(link,)))
+        with suppress(NetworkError), closing(self._store(fresh=False)) as store:
+            rows = (await store.ask(coming, WindowsAnswer)).rows
+            return {"windows": [recorded_window(*row) for row in rows], "are_recorded": True}
+        return {"failure": found.why}
 
     async def levels_of(self, span: str, name: str) -> dict[str, object]:
         """Raises a `NetworkError` if no store answers."""
@@ -337,8 +355,9 @@ class Watcher:
         counts = dict(self._events.unplanned_restarts), self._events.unrest()
         answering = (node for node, said in self._readings.items() if isinstance(said, Report))
         overdue = tuple(node for node in answering if pollings[node].is_overdue(steady_s))
+        recorded = self._levels, self._setbacks
         self.snapshot = NetworkSnapshot(
-            now_s, self.interval_s, overview, rates, *past, *counts, overdue, self._levels
+            now_s, self.interval_s, overview, rates, *past, *counts, overdue, *recorded
         )
         self._stale_s = time.monotonic() + self.interval_s + STALE_S
 

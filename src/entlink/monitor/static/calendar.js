@@ -18,7 +18,7 @@ export function calendar(answer, calibration) {
   const now = new Date();
   const all = (answer?.windows ?? []).map((w) => ({ ...w, start: new Date(w.start), end: new Date(w.end) }));
   const coming = all.filter((w) => !w.ended && w.end > now);
-  const heading = html("h3", {}, `Coming days${answer?.windows ? `: ${plural(coming.length, "window")}` : ""}`);
+  const heading = html("h3", {}, `Coming days${answer?.windows ? `: ${plural(coming.length, "window")}` : ""}${answer?.are_recorded ? ", as last recorded" : ""}`);
   if (!coming.length) return [heading, quiet(answer?.windows ? "Nothing is reserved." : (answer?.failure ?? "Asking the link"))];
   const rate = calibration.emitters * calibration.attempt_hz * calibration.success_prob;
   const drawn = stacked(coming.slice(0, MAX_DRAWN), (w) => Math.max(w.pairs_per_s / rate, w.qubits / calibration.qubits));

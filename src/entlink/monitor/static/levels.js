@@ -1,20 +1,22 @@
 // The service that one application or link got, as the record store has it.
 
 import { anchor, breakable, byId, figure, html, patch, quiet, table, words } from "./dom.js";
-import { duration, number, percent } from "./numbers.js";
+import { clock, duration, number, percent } from "./numbers.js";
 
 const HEADINGS = ["Application", "Link", "Asked", "Refused", "Fulfilled", "Failed", "Periods served", "Median wait", "p99"];
 
 const periods = (level) => (level.periods_due ? `${number(level.periods_served)} of ${number(level.periods_due)}` : "–");
-const wait = (level, name) => (level.waits ? duration(level.waits[name]) : "–");
+/** A percentile is its bucket's upper edge. */
+const wait = (level, name) => (level.waits ? `${level.waits[name] < level.waits.max_ms ? "≤ " : ""}${duration(level.waits[name])}` : "–");
 
 /** `answer` is null while nothing is asked, and has a `notice` in place of figures if there are none. */
 export function showLevels(answer, name) {
-  const card = byId("levels"), { since_s, total, parts, count, notice } = answer ?? {};
+  const card = byId("levels"), { since_s, read_s, total, parts, count, are_received, is_known, notice } = answer ?? {};
   const since = since_s && new Date(since_s * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
-  card.querySelector("small").textContent = since ? `of ${name} since ${since}` : "";
+  card.querySelector("small").textContent = since ? `of ${total && are_received ? "orders to " : ""}${name} since ${since}, read at ${clock(read_s)}` : "";
   const body = card.querySelector(".scroll");
-  if (!total) return patch(body, ...(answer ? [quiet(notice ?? `No orders of “${name}” are recorded for that time.`)] : []));
+  const none = is_known ? `No orders of “${name}” are recorded for that time.` : `The network has no application or link “${name}”.`;
+  if (!total) return patch(body, ...(answer ? [quiet(notice ?? none)] : []));
   const share = (part) => (total.asked ? percent(part / total.asked) : "");
   const rows = parts.map((level) => [
     {},
@@ -42,6 +44,7 @@ export function showLevels(answer, name) {
     ),
     html("p", { class: "reasons" }, reasons("refused", total.refused_by), reasons("failed", total.failed_by)),
     table(HEADINGS, rows),
+    quiet("An order that never reached its node is not counted."),
     ...(count > parts.length ? [quiet(`These are the busiest ${parts.length} of ${number(count)}.`)] : []),
   );
 }

@@ -16,8 +16,8 @@ export function showSetbacks(answer, filter) {
   const notes = [
     filter && `for ${filter}`,
     count > groups.length && `the latest ${groups.length} of ${number(count)} kinds`,
-    "since each answering node started",
-    silent.length && `${plural(silent.length, "silent node")} left out`,
+    "of the last day, or since each node started",
+    silent.length && `${plural(silent.length, "silent node")} may have more`,
   ];
   byId("setbacks").querySelector("small").textContent = notes.filter(Boolean).join(" · ");
   const rows = setbacks.arrange(groups, filter, MAX_ROWS).map((group) => {
@@ -25,7 +25,7 @@ export function showSetbacks(answer, filter) {
     const fate = `${group.outcome}: ${why(group)}`;
     const cells = [
       html("div", {}, html("code", {}, breakable(`${group.node}/${group.app}`)), receivers(group)),
-      anchor(group.link),
+      group.link ? anchor(group.link) : "–",
       html("span", { class: `why ${group.outcome}`, title: group.meaning ?? "" }, fate),
       number(group.count),
       ...(last

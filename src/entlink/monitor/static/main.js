@@ -32,6 +32,7 @@ let windows = null;
 let only = null;
 let events = [];
 let typing = null;
+let storeStates = null;
 
 const trends = new Trends();
 const map = new NetworkMap(byId("map"), {
@@ -145,6 +146,9 @@ function showNetwork(answer) {
   refreshSetbacks();
   if (network !== earlier) checkAddress();
   if (!earlier) refreshWindows();
+  const states = `${answer.overview.recorders.map(({ state }) => state)}`;
+  if (states !== storeStates) refreshLevels();
+  storeStates = states;
 }
 
 function showHealth(colour, text) {
@@ -262,7 +266,7 @@ addEventListener("hashchange", () => {
   refreshWindows();
   refreshSetbacks();
 });
-addEventListener("keydown", ({ key }) => key === "Escape" && (location.hash = ""));
+addEventListener("keydown", ({ key, target }) => key === "Escape" && !target.value && (location.hash = ""));
 signIn(sessionStorage.token ?? "");
 takeToken();
 repeat(refreshNetwork);

@@ -66,7 +66,7 @@ function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out }, m
     rate("Fulfilled", fulfilled, "orders/s"),
     rate(`Delivered, ${mean.window_s} s`, mean.pairs, "pairs/s", mean.isPartial),
     rate("Refused", all(refused), "orders/s"),
-    figure("Promises kept", mean.ended ? String(Math.floor(1000 * (mean.kept / mean.ended)) / 10) : "–", `% in ${mean.window_s} s`),
+    figure("Promises kept", known && mean.ended ? String(Math.floor(1000 * (mean.kept / mean.ended)) / 10) : "–", `% in ${mean.window_s} s`),
     figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),
   );
 }
