@@ -503,7 +503,7 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [A caller's `TypeError` cost other orders their pairs](mistaken-call-costs-other-orders.md)
 - [The library was locked out of a node of 0.4.0 without an error](new-library-is-locked-out-of-old-node.md)
 - [One application's fresh sets kept disconnecting another, of 0.3.0](new-terms-disconnect-old-application.md)
-- [Open: `entlink receive` takes more orders than it reads](receive-takes-more-orders-than-it-reads.md)
+- [`entlink receive` took more orders than it read](receive-takes-more-orders-than-it-reads.md)
 - [A call in `on_event` raised `InvalidRequest`, but was sent](refused-call-in-on-event-is-done.md)
 - [`sync` confirmed an `ack` that was ignored](sync-confirms-an-ack-that-is-ignored.md)
 - [A cancel missed an order that still waited](cancel-misses-a-waiting-order.md)
@@ -513,6 +513,8 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [A steady excess of waiting calls left the link idle](excess-of-waiting-calls-idles-the-link.md)
 - [Service levels counted each try of a waiting call](levels-count-each-try.md)
 - [A restart undid a cancel that the waiting client had yet to hear](restart-forgets-cancel-for-absent-client.md)
+- [Later clients erased the proof of a holder's death](later-clients-erase-a-death.md)
+- [A look-up did not know an order that the library had refused](look-up-misses-the-librarys-refusal.md)
 - [The library used a caller's enums and NumPy numbers as they came](callers-types-used-as-they-came.md)
 - [A backlog for a dead peer locked clients out of every link](backlog-for-a-dead-peer-locks-clients-out.md)
 - [A receiver that reconnected at the limit on wildcards stayed deaf](refused-accept-is-never-repeated.md)

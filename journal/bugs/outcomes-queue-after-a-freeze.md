@@ -55,4 +55,5 @@ We tried one, on a loop with a timer due every millisecond and 500 handshakes by
 | 1 | 22, 30 and 18 | 200, 178 and 175 |
 
 The thread helps only while a second core is free. Otherwise it competes with the loop, and about eight times as many outcomes are late. So we kept the lull.
+A second try used one thread at a time, and only once no lull had come. On two cores of a full machine the worst timer was then 43 to 58 ms late, against 109 to 145 ms, but twice as many were over 3 ms late. That mends nothing, so it was dropped too.
 The single outcome that the independent check once saw 0.91 ms late (seed 55102) has [its own entry](stall-makes-a-running-holder-seem-late.md).

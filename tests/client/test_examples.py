@@ -181,7 +181,19 @@ def test_receive_lets_no_more_orders_in_at_once_than_it_will_read(cluster):
             client.create_measure("b", "bob", **terms)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`max_open` cannot say one more")
+def test_receive_reads_the_orders_that_got_in_before_it_could_stop_them(cluster):
+    terms = {"pairs": 1, "min_fidelity": 0.8, "deadline_ms": 60_000, "wait": True}
+    with (
+        receiver(cluster, orders=18) as process,
+        entlink.Client(cluster.credential("a", "alice")) as alice,
+    ):
+        list(alice.create_measure("b", "bob", **terms))
+        process.send_signal(signal.SIGSTOP)
+        orders = [alice.create_measure("b", "bob", **terms) for _ in range(18)]
+        process.send_signal(signal.SIGCONT)
+        assert all(list(order) and order.outcome().fulfilled for order in orders)
+
+
 def test_receive_takes_no_more_orders_than_it_has_yet_to_read(cluster):
     terms = {"pairs": 1, "min_fidelity": 0.8, "deadline_ms": 60_000}
     with (

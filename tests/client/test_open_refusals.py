@@ -1,9 +1,11 @@
-"""Orders that go to a node or a receiver that cannot serve them. Each is a known issue."""
+"""Orders that go to a node or a receiver that cannot serve them."""
 
 import asyncio
 import json
 import signal
 from contextlib import suppress
+
+import pytest
 
 from entlink import Client, Refused
 from entlink.client import following
@@ -15,7 +17,7 @@ from tests.support.open_bugs import fails_if
 SMALL = {"pairs": 10, "min_fidelity": 0.8, "deadline_ms": 600_000}
 
 
-@fails_if("has_read_one", "an order that ends frees its place")
+@pytest.mark.parametrize("has_read_one", [False, True])
 def test_receive_lets_in_no_more_orders_than_it_has_yet_to_read(cluster, has_read_one):
     options = "--credential", cluster.credential("b", "bob"), "--orders", 1 + has_read_one
     with (

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.client import book, events, lanes
 from entlink.client.aio import AsyncClient
+from entlink.client.calls.questions import look_up
 from entlink.client.errors import InvalidRequest
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.tickets import TicketId, parse_ticket
@@ -78,6 +79,14 @@ def test_an_order_that_is_not_sent_takes_no_ticket(script):
         place(script, peer="b~")
     script.wait(10 * MS)
     assert id_of(place(script)) == "c1~b~1.2"
+
+
+def test_a_look_up_knows_an_order_that_was_not_sent(script):
+    script.say(wire.Refused(place(script).name, Quote(0, Reason.OVERLOADED), stands_ms=5))
+    with pytest.raises(StopIteration) as answer:
+        next(look_up(script, place(script).name))
+    status = answer.value.value
+    assert (status.state, status.terms, status.refusal.cause) == ("unknown", KEEP, "cpu")
 
 
 def test_terms_that_equal_valid_ones_are_still_checked(script):

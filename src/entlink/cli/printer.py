@@ -6,7 +6,7 @@ import select
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -64,8 +64,16 @@ class Printer:
         kind = "refused" if reason else "quote"
         self.say(kind, "\n".join(lines), order=order, **fields)
 
-    def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:
-        """Print an order's pairs and its outcome. Stored qubits are released at once."""
+    def follow(
+        self,
+        client: Client,
+        order: BlockingOrder[Any],
+        on_last_block: Callable[[BlockingOrder[Any]], object] = lambda _: None,
+    ) -> Outcome:
+        """Print an order's pairs and its outcome. Stored qubits are released at once.
+
+        `on_last_block` is called at least once, and before a measured order's last acknowledgement.
+        """
         with self._voids_as_they_come(order):
             for block in order:
                 if block.skipped:
@@ -77,6 +85,9 @@ class Printer:
                     self._period(block)
                 self._write([self._pair(pair) for pair in block])
                 self._voids(order)  # before the next block acknowledges them
+                if block.end >= order.terms.pairs * (order.terms.periods or 1):
+                    on_last_block(order)
+        on_last_block(order)
         outcome = order.outcome()
         self._voids(order)
         text = f"{order.name} {outcome}"

@@ -3,11 +3,13 @@
 from dataclasses import dataclass
 
 from entlink.model.orders import Quote
+from entlink.model.recent import Recent
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 
 _LONGEST_MS = 16_000
+_REMEMBERED = 256
 
 
 @dataclass(slots=True)
@@ -18,6 +20,10 @@ class _Standing:
 
 class Holdback(dict[str, _Standing]):
     """The keys are the peers for which the node has named a turn."""
+
+    def __init__(self) -> None:
+        self.refused = Recent[str, tuple[wire.Order, Quote]](_REMEMBERED)
+        """By name, the latest orders that it has refused. The node knows only their number."""
 
     def note(self, peer: str, stands_ms: float, now: int) -> None:
         withheld = self[peer].withheld if peer in self else 0

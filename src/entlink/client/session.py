@@ -56,6 +56,13 @@ class Session(Conversation):
         decided = self._orders.unrecorded.get(name)
         return decided is not None and decided.chance is not None
 
+    def own_refusal(self, name: str) -> wire.Status | None:
+        """What a look-up says of an order that this client has refused in its node's place."""
+        if (found := self._holdback.refused.get(name)) is None:
+            return None
+        request, quote = found
+        return wire.Status(name, "unknown", peer=request.peer, terms=request.terms, refusal=quote)
+
     def peer_of(self, name: str) -> str | None:
         """Where this client has placed or received the order, if it remembers."""
         order = self._orders.known.get(name)
@@ -108,6 +115,8 @@ class Session(Conversation):
             request.id = id or self.lanes.made_up_id()  # A lane numbers only what is sent.
             order = self._orders.new(self._own_prefix + request.id, peer, True, kind_of(terms))
             order.withhold(request, quote, now)
+            if id is None and called is None:
+                self._holdback.refused.put(order.name, (request, quote), now)
             return order
         request.id = id or self.lanes.next_id(peer, receiver, terms)
         order = self._open(self._own_prefix + request.id, peer, True, kind_of(terms))

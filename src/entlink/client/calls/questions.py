@@ -37,6 +37,8 @@ def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.St
 def status_of(
     client: BaseClient, name: str, peer: str | None, opened: int, *, by: int = NEVER
 ) -> Steps[wire.Status]:
+    if refused := client.session.own_refusal(name):
+        return refused
     ref = client.session.ask(wire.LookUp, now_ns(), order=name, peer=peer)
     status = yield from answer_to(client, ref, wire.Status, by=by)
     is_namesake = opened and (status.refusal or status.opened not in (0, opened))
