@@ -19,6 +19,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 | [One admission rule](admission.md) | Which orders does a link take, and with what chance? |
 | [Late answers, in the order of arrival](late-answers.md) | How does an overloaded link stay near its capacity? |
 | [One calendar, windows and limits](calendar.md) | How are long orders, windows and limits promised together? |
+| [One form of demand, charged once](demands.md) | How does every kind of order keep a window's promise, and why does a lasting newcomer get little? |
 | [One pace for a full machine](one-pace.md) | What does a node do when the CPU runs out? |
 | [Why a full machine has idle CPUs](idle-cpus.md) | What stands between a full machine and twice its goodput? |
 | [Test pairs](test-pairs.md) | How does a link notice that its pairs have got worse? |

@@ -139,6 +139,13 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A window appeared after its cancel had found nothing](cancelled-window-appears.md)
 - [An order that had lost its place took a later window's qubits](vacated-order-takes-a-windows-qubits.md)
 - [A clock that was ahead let two windows have the same time](wrong-clock-books-a-window-twice.md)
+- [Others took a window's part](others-took-a-windows-part.md)
+- [A window's orders counted both in it and beside it](windows-orders-counted-twice.md)
+- [A slow idle link refused a single pair](slow-link-refused-one-pair.md)
+- [Each refusal walked every window](refusals-walked-every-window.md)
+- [A full CPU ignored windows](full-cpu-ignored-windows.md)
+- [Sets with named starts kept a window's orders out](named-starts-kept-windows-orders-out.md)
+- [A newcomer could hold no qubit beside a flow of large sets](newcomer-could-hold-no-qubit.md)
 
 ## Holders and readers
 

@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cost import cost_of
-from entlink.model.orders import Terms
+from entlink.model.orders import Cause, Terms
+from entlink.model.time import US
 from tests.support.answers import answered, ending, lasting, refusal, started
-from tests.support.virtual import ONE_PAIR, key
-from tests.support.windows import DAY_S, HOUR_S, Desk
+from tests.support.virtual import ONE_PAIR, SENSING, key, link
+from tests.support.windows import DAY_S, HOUR_S, Desk, fulfilled, poisson
 from tests.virtual.test_limits import limit
 
 QUICK = lasting(1e-3)
@@ -110,6 +111,56 @@ def test_a_window_leaves_the_reserve_after_a_recalibration(is_much_slower):
     assert refusal(cluster, key(123, 10_000), "key") is None
 
 
+@pytest.mark.parametrize(("app", "start_ms", "for_ms"), [("flood", 100, 2000)])
+def test_a_windows_orders_pass_sets_that_name_their_start(app, start_ms, for_ms):
+    orders = []
+    for seed in range(2):
+        cluster = started(seed=seed)
+        reserve(cluster)
+        poisson(cluster, "a", app, held(16, 5, start_ms + for_ms).starting_in(start_ms), 15, 25)
+        own = poisson(cluster, "a", "app", SENSING, 20, 25, apart_s=0.15, window="w")
+        cluster.run(27)
+        orders += own
+    assert fulfilled(orders) > 0.95 * len(orders)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_window_keeps_its_part_of_a_full_cpu(node):
+    floods = [f"flood{number}" for number in range(8)]
+    cluster = started(link(success_prob=1e-3), apps=["app", *floods])
+    assert Desk(cluster, node).reserve(pairs_per_s=800).windows
+    cluster.confine(1, 900 * US)
+    others = [poisson(cluster, node, app, SENSING, 20, 10) for app in floods]
+    orders = poisson(cluster, node, "app", SENSING, 40, 10, apart_s=0.085, window="w")
+    cluster.run(11)
+    assert all(0.1 * len(each) < fulfilled(each) < 0.5 * len(each) for each in others)
+    assert fulfilled(orders) > 0.9 * len(orders)
+
+
+def test_a_window_is_refused_beside_a_standing_order_that_could_not_keep_its_share():
+    cluster = started(QUICK)
+    assert refusal(cluster, Terms.standing(14, 0.8, 1000, 600), "flood") is None
+    refused = Desk(cluster).reserve(pairs_per_s=400)
+    assert 600 < (refused.free_start_ms - Desk(cluster).secretary.wall_ms(0)) / 1000 < 605
+    reserve(cluster, pairs_per_s=400, qubits=4)
+
+
+def test_a_higher_reserve_ends_no_window():
+    cluster = started()
+    reserve(cluster, pairs_per_s=120)
+    cluster.nodes["a"].reload(replace(cluster.nodes["a"].config, reserve=0.5))
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(2)
+    assert Desk(cluster, app="key").reserve("w", 10, 0).refusal
+    assert refusal(cluster, ONE_PAIR, window="w") is None
+
+
+def test_a_newcomer_holds_a_qubit_beside_a_flow_of_large_sets():
+    cluster = started(QUICK)
+    assert ending(cluster, held(20, 5), "flood") == "fulfilled"
+    assert refusal(cluster, held(1, 4000)) is None
+
+
 # A window's orders count once
 
 
@@ -119,6 +170,34 @@ def test_an_order_fits_a_window_in_which_its_work_ends(is_past_its_end):
     reserve(cluster, pairs_per_s=100)
     deadline_ms = 1000 * (HOUR_S if is_past_its_end else HOUR_S - 120)
     assert refusal(cluster, key(240_000, deadline_ms), window="w") is None
+
+
+@pytest.mark.parametrize("mode", ["measure", "keep"])
+def test_an_order_whose_deadline_is_in_the_next_window_is_over_before_that(mode):
+    cluster = started()
+    reserve(cluster, pairs_per_s=100, until_s=21)
+    reserve(cluster, "key", pairs_per_s=130, from_s=21)
+    poisson(cluster, "b", "flood", key(30, 500), 20, 20)
+    order = answered(cluster, Terms(mode, 1600, 0.8, 30_000, hold_ms=0), window="w")
+    cluster.run(20)
+    assert str(order.outcome) == "fulfilled"
+
+
+def test_a_standing_order_may_outlast_its_window_only_if_the_rest_has_room():
+    def answer(next_per_s):
+        cluster = started()
+        reserve(cluster, pairs_per_s=120, until_s=600)
+        reserve(cluster, "key", pairs_per_s=next_per_s, qubits=0, from_s=600)
+        return refusal(cluster, Terms.standing(8, 0.8, 160, 7500), window="w")
+
+    assert answer(10) is None and answer(120).cause is Cause.RESERVE
+
+
+def test_a_queued_order_makes_way_for_a_shorter_one_in_its_window():
+    cluster = started()
+    reserve(cluster, pairs_per_s=120)
+    assert refusal(cluster, Terms("keep", 200_000, 0.8, 3_000_000, hold_ms=1), window="w") is None
+    assert refusal(cluster, key(54_000, 600_000), window="w") is None
 
 
 @pytest.mark.parametrize("is_its_own", [False, True])

@@ -42,6 +42,8 @@ class Ration:
         self.calmed_at = -NEVER
         """When either end's last spell of lateness ended. The delays that it swelled are void."""
         self.on_calm: Callable[[int], None] = lambda _: None
+        self.in_window: Callable[[Ticket, int], Ticket] = lambda ticket, _: ticket
+        """This gives an order that names a window the weight that it has there."""
         self._shares_machine = False
         self._load = load
         self._peer = peer
@@ -119,7 +121,7 @@ class Ration:
             self._last = ticket, now
             return None
         self._began_at = self._began_at or min(self._load.began_at, now)
-        flow = self._flow(ticket)
+        flow, ticket = self._flow(ticket), self.in_window(ticket, now) if ticket.window else ticket
         flow.refused += withheld
         if (saved := (now - flow.turn_at) * ticket.weight / gap_ns) >= 0:
             since = now - int(min(saved, SAVED_TURNS) * gap_ns / ticket.weight)

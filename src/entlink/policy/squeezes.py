@@ -53,9 +53,11 @@ def passing(queue: Queue, new: Entry, keep: float, is_light: bool, now: int) -> 
         before, after = plus(before, old), plus(after, time)
         limit, claim = entry.expires - now, claims[behind]
         is_long, added = limit > NEWCOMER_WAITS_NS, None
-        most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
+        due_ns = limit - entry.job.early_ns if limit > entry.job.early_ns else limit
+        most_ns = (due_ns - keep * max(due_ns - NEWCOMER_WAITS_NS, 0)) * standing.free
         if entry.job.starts is not None:
-            if (added := starts.cost_of_passing(queue, new, behind, now)) is None:
+            added = starts.cost_of_passing(queue, new, behind, now)
+            if added is None and not new.job.window:
                 return None
         elif entry.in_a_gap:
             added = starts.cost_in_a_gap(queue, new, behind, claim, risks, now)

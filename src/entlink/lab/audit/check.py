@@ -134,8 +134,9 @@ def _audit_links(
         first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
         rights = Entitlements(name, sharing, first_at)
         windows = (record for _, record in seen.windows)
-        check_fairness(name, link.physics, rights, placed[name], windows, disruptions, findings)
-        check_windows(name, link.physics, rights, placed[name], seen, disruptions, findings)
+        physics, stories = link.physics, placed[name]
+        reserved = check_windows(name, physics, rights, stories, seen, disruptions, findings)
+        check_fairness(name, physics, rights, stories, windows, reserved, disruptions, findings)
         ProgressChecker(link.physics, rights.reserve, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks

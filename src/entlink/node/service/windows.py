@@ -10,6 +10,7 @@ that this end has not been replaced, and that the lead has decided all that was 
 
 import itertools
 from collections.abc import Mapping
+from operator import is_not
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from entlink.model.time import MS, SECOND
 from entlink.model.windows import MAX_WINDOWS, Window, news_among
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
+from entlink.node.service.window_turns import WindowTurns
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import CancelWindow, Error, GetWindows, Reserve, Windows
 from entlink.wire.peer_messages import KnownWindows, WantWindow, WindowRefused
@@ -50,6 +52,7 @@ class WindowService:
         self._told = KnownWindows((), False, 0, 0, ())  # in this session
         self._next_at = 0
         self._recorded: dict[str, Window] = {}
+        end.ration.in_window = WindowTurns(end).weighted
 
     def handlers(self) -> dict[type, Handler]:
         return {
@@ -117,7 +120,8 @@ class WindowService:
     def settled(self, now: int) -> None:
         """Both disks may now have all changes."""
         windows = self._end.book.windows
-        news = tuple(w for name, w in windows.items() if self._recorded.get(name) is not w)
+        is_new = map(is_not, map(self._recorded.get, windows), windows.values())
+        news = tuple(itertools.compress(windows.values(), is_new))
         if news and self._is_settled:
             self._end.host.log.spool(WindowNote(self._end.link, news))
             self._end.host.audience.wake_at, self._recorded = now, dict(windows)

@@ -100,10 +100,11 @@ def check_fairness(
     rights: Entitlements,
     stories: Sequence[Story],
     windows: Iterable[WindowAsked],
+    reserved: Iterable[tuple[int, int]],
     disruptions: Disruptions,
     findings: ViolationLog,
 ) -> None:
-    """`stories` are all of the link's orders, whatever became of them."""
+    """`stories` are all of the link's orders, whatever became of them. Windows were `reserved`."""
     claims = [_claim(story, physics, rights, disruptions) for story in stories]
     claims.sort(key=lambda claim: claim.at)
     if rights.has_limits:
@@ -113,7 +114,8 @@ def check_fairness(
     quick_s = answers_s[len(answers_s) // 4] if answers_s else None
     sync_s = disruptions.machines.save_s(link, quick_s)
     groups: defaultdict[tuple[str, int | None], list[_Claim]] = defaultdict(list)
-    for claim in _owed(physics, rights.reserve, claims, sync_s):
+    spans = [[(at - disruptions.started) / SECOND for at in span] for span in reserved]
+    for claim in _owed(physics, rights.reserve, claims, spans, sync_s):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
         if _met_its_own_bounds(claim, rights):
@@ -257,7 +259,11 @@ def _mark_near_limits(
 
 
 def _owed(
-    link: LinkPhysics, reserve: float, claims: Sequence[_Claim], sync_s: float
+    link: LinkPhysics,
+    reserve: float,
+    claims: Sequence[_Claim],
+    reserved: Sequence[Sequence[float]],
+    sync_s: float,
 ) -> Iterator[_Claim]:
     asked = {claim.who: _Backlog() for claim in claims}
     weight = sum({claim.who: claim.weights[1] for claim in claims}.values())
@@ -274,6 +280,11 @@ def _owed(
         share = _share(claim, queue, weight, left)
         within_share = asked[claim.who].has_room(claim, share) and not floods_later[index]
         link_is_idle = admitted.has_room(claim, min(left, LIGHT))
+        if claim.deadline_s > BOOKING_S:  # To such an order, a window is another booking.
+            ends = claim.at + claim.deadline_s
+            link_is_idle &= all(
+                max(since, claim.at) >= min(until, ends) for since, until in reserved
+            )
         claim.modest = (
             (within_share or link_is_idle)
             and claim.need.work_s <= min(left, LIGHT) * max(claim.deadline_s, 1)

@@ -52,20 +52,32 @@ def check_windows(
     seen: History,
     disruptions: Disruptions,
     findings: ViolationLog,
-) -> None:
+) -> list[tuple[int, int]]:
+    """Returns the times for which windows may have held."""
     _check_limits(physics, rights, placed, disruptions, findings)
     by_name: defaultdict[str, list[WindowAsked]] = defaultdict(list)
     for origin, record in seen.windows:
         if link_between(record.node, record.peer) == link:
             by_name[record.window].append(_on_reference_clock(record, origin, disruptions))
     if not by_name:
-        return
+        return []
     lives = [life for each in by_name.values() for life in _life(link, each, disruptions, findings)]
     _check_room(link, physics, rights, lives, disruptions, findings)
     for life in lives if not disruptions.has_had(link, _SHIFTS) else ():
         flow, _, id = life.name.rpartition("/")
+        node, _, app = flow.partition("/")
         own = [s for s in placed if s.window == id and s.name.rpartition("/")[0] == flow]
+        _, duration_ms = rights.tightest_limits((node, app))
+        own = [story for story in own if not _is_too_long(story, duration_ms)]
         _check_service(physics, life, own, disruptions, findings)
+    return [(max(life.starts, life.since), min(life.ends, life.ended_by)) for life in lives]
+
+
+def _is_too_long(story: Story, duration_ms: float) -> bool:
+    """Whether it was rightly refused for the operator's `max_duration`."""
+    terms, refusal = story.terms, story.refusal
+    is_for_that = refusal is not None and refusal.cause == "max_duration"
+    return is_for_that and terms is not None and max(terms.deadline_ms, terms.hold_ms) > duration_ms
 
 
 def _on_reference_clock(record: WindowAsked, origin: int, disruptions: Disruptions) -> WindowAsked:
