@@ -39,7 +39,7 @@ The first plan kept the node running and drained during the write. That needs a 
 A new warden claims the wish before any part starts, which either fences the old write or finds it made. The host also drops its note in `/dev/shm` meanwhile, or it could start without etcd.
 The price is that the node is down, and not drained, if etcd fails at just that moment.
 
-A node that [returns by itself](take-over.md) had the same hole. It cannot be stopped, as only its first process may return and two standbys often race for one version. So it runs on drained, and is only kept from starting again.
+A node that [returns by itself](take-over.md) had the same hole. It is not stopped, as two standbys often race for one version. So it runs on drained, and is only kept from starting again.
 
 ## Standing sets
 

@@ -1,4 +1,4 @@
-# A restart, or a standby's early loss, takes a waiting node's way back (open)
+# A restart, or a standby's early loss, takes a waiting node's way back (partly open)
 
 **Found by.** a test on real processes
 
@@ -9,7 +9,10 @@ just after the take-over. The node later returned to that host, and not to the o
 **Cause.** A disk may count again only if no successor has served the link. `Returns._review` takes only a node's first process as
 proof of that. `_unserved_after` has no proof for a host that never reported on the node, so it takes that host for the last to serve.
 
-**Fix.** None yet. `Arrival.unserved` may be proof enough after a restart, but not for a take-over by 0.6.0. A missing report is no
-proof, as a node can serve before its host reports. Both changes bear on safety, and need the model in moves_model.py first.
+**Fix.** A link that has once waited in the first process, or whose ends came at once, is never served by that incarnation. So a restarted
+node returns if all its waiting links are such. A new warden takes the list from its host's last report. The supervisor now checks that the node has
+not restarted since it was seen drained. moves_model.py has the wider rule, and finds no hole in 1,340,850 states.
 
-**Test.** Expected failures in tests/takeover/test_lost_hosts.py and test_rules.py.
+The standby's early loss stays open. A missing report is no proof, as a node can serve before its host reports.
+
+**Test.** `test_neighbours_return_to_their_disks_after_a_restart` in tests/takeover/test_lost_hosts.py, and an expected failure in test_rules.py.

@@ -6,11 +6,12 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from entlink import Client
 from entlink.runtime import linux
 from entlink.runtime.config import publishing
-from entlink.runtime.config.board import Board
+from entlink.runtime.config.board import Board, Version
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.faults import UNREACHABLE, Fault
 from entlink.runtime.parts import locks
@@ -18,7 +19,6 @@ from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, await_ready, command
 from tests.support.hosts import as_0_5_0_left_it, leave_mark
-from tests.support.open_bugs import fails_if
 from tests.support.sites import AN_HOUR, SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
 
@@ -367,14 +367,24 @@ def test_a_move_succeeds_if_etcd_takes_it_and_refuses_the_repeat(site, monkeypat
     assert site.latest.incarnation("b").number == 1
 
 
-@fails_if("is_restarted", "only a node's first process shows that its link has not served")
-def test_neighbours_return_to_their_disks_after_a_restart(make_site, is_restarted):
+@pytest.mark.parametrize("restarted", ["node", "host"])
+@pytest.mark.parametrize("is_in_turn", [False, True])
+def test_neighbours_return_to_their_disks_after_a_restart(make_site, restarted, is_in_turn):
     site = make_site(TRIANGLE)
     finished_order(site, "a", "b")
     site.lose(A, B)
     await_link(site.first, "a", "c")
     eventually(lambda: waits(site, "a"))
-    if is_restarted and command(site.layout(SPARE), "restart", "a"):
-        return  # A refusal would keep the way back too.
+    if is_in_turn:  # Only the standby's reports then show that the link has not served.
+        site.await_reports(lambda at: at.unserved.keys() >= at.incarnations.keys() & {*"ab"})
+        network = site.latest
+        after = rules._with_hosts_swapped(network, [])
+        after.arrivals = {node: replace(at, unserved={}) for node, at in after.arrivals.items()}
+        assert site.board.append(Version.of(after), network.revision)
+    if restarted == "node":
+        assert command(site.layout(SPARE), "restart", "a") == 0
+    else:
+        site.running.pop(SPARE).close()
+        site.start(SPARE)
     site.start(A, B)
     eventually(lambda: [site.latest.nodes[node].host for node in "ab"] == [A, B])

@@ -21,7 +21,7 @@ from tests.support import sites
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.gates import Gate
-from tests.support.sites import SPARE, A, B, C
+from tests.support.sites import SPARE, A, B, C, warden_of
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
 from tests.takeover.test_lost_hosts import TRIANGLE
 
@@ -320,3 +320,30 @@ def test_a_wish_that_was_called_off_does_not_return_with_a_snapshot_of_etcd(site
     site.board.change_move(wish)
     eventually(lambda: not site.board.notices().moves or site.latest.incarnations)
     assert site.latest.incarnations == {}
+
+
+@pytest.mark.parametrize("is_called_off", [False, True])
+def test_a_host_that_was_away_makes_only_a_move_that_is_wanted(site, monkeypatch, is_called_off):
+    def unseen(*args):
+        os.kill(warden, signal.SIGSTOP)
+        return see_through(*args)
+
+    def watch(board, wish):
+        eventually(lambda: board.notices().moves[wish.id].beats > 1)
+        if is_called_off:
+            snapshot.extend(board.notices().moves.values())
+            raise KeyboardInterrupt
+        os.kill(warden, signal.SIGCONT)
+        return await_end(board, wish)
+
+    await_link(site.first, "b", "c")
+    warden, snapshot = warden_of(site.running[C]), []
+    see_through, await_end = wishes.see_through, wishes._await_end
+    monkeypatch.setattr(wishes, "see_through", unseen)
+    monkeypatch.setattr(wishes, "_await_end", watch)
+    assert bool(command(site.first, "move", "c")) is is_called_off
+    for wish in snapshot:
+        site.board.change_move(wish)
+    os.kill(warden, signal.SIGCONT)
+    eventually(lambda: not site.board.notices().moves or site.latest.incarnations)
+    assert site.latest.incarnations == ({} if is_called_off else {"c": 1})

@@ -3,16 +3,18 @@
 import os
 import time
 from collections import defaultdict
-from collections.abc import Collection, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping, Set
+from contextlib import contextmanager, suppress
+from threading import Event, Thread
 
 from msgspec.structs import replace
 
 from entlink.cli.errors import CommandError
 from entlink.runtime.config.board import Board, Notices
 from entlink.runtime.config.etcd import EtcdDown
-from entlink.runtime.config.moves import WITHDRAWN, Move
+from entlink.runtime.config.moves import BEAT_EVERY_S, WITHDRAWN, Move
 from entlink.runtime.config.network import Network
+from entlink.runtime.errors import NetworkError
 
 LEAST_PATIENCE_S = 10
 """A host or etcd may be away for this long, or for the timeout."""
@@ -51,7 +53,7 @@ def wishes_for(
 
 
 def _terms_of(wish: Move) -> Move:
-    return replace(wish, id="", claim="", may_be_written=False)
+    return replace(wish, id="", claim="", may_be_written=False, beats=0)
 
 
 def see_through(board: Board, wishes: list[Move]) -> tuple[list[Move], list[str]]:
@@ -60,7 +62,8 @@ def see_through(board: Board, wishes: list[Move]) -> tuple[list[Move], list[str]
         for wish in wishes:
             if not wish.claim:
                 board.change_move(wish)
-        ended = [_await_end(board, wish) for wish in wishes]
+        with _beating(board, {wish.id for wish in wishes}):
+            ended = [_await_end(board, wish) for wish in wishes]
     except BaseException as error:
         try:
             for wish in wishes:
@@ -77,6 +80,25 @@ def see_through(board: Board, wishes: list[Move]) -> tuple[list[Move], list[str]
         gone = wish.departed(latest.network) if latest else []
         reasons.append(f"{gone[0]} has just moved" if gone else wish.why)
     return made, reasons
+
+
+@contextmanager
+def _beating(board: Board, ids: Set[str]) -> Iterator[None]:
+    """A host that was out of touch cannot tell a wish from one that a snapshot brought back."""
+
+    def beat() -> None:
+        while not is_over.wait(BEAT_EVERY_S):
+            with suppress(NetworkError, OSError):
+                for wish in board.notices().moves.values():
+                    if wish.id in ids and not (wish.claim or wish.is_over):
+                        board.change_move(replace(wish, beats=wish.beats + 1), provided=wish)
+
+    is_over = Event()
+    Thread(target=beat, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
 
 
 def _await_end(board: Board, wish: Move) -> Move:

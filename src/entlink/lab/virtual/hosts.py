@@ -225,7 +225,7 @@ class VirtualHosts:
             ends = {
                 node: self._links_of(node)
                 for node in rules.may_return(network, notices, host)
-                if self._first_cores.get(node) == self._cluster.nodes[node].cores
+                if self._is_known_unserved(node)
             }
             waiting = rules.returning(network, ends).items()
             led = ((n, rules.homeward(network, n, links, homes[n])) for n, links in waiting)
@@ -236,6 +236,11 @@ class VirtualHosts:
                     for link in links:
                         self._record(records.Fault(self._waits_since(link), done_at, "wait", link))
                 return
+
+    def _is_known_unserved(self, node: str) -> bool:
+        waiting = rules.waiting_links(self.network, node, self._links_of(node))
+        is_first = self._first_cores.get(node) == self._cluster.nodes[node].cores
+        return is_first or self.network.arrivals[node].unserved.keys() >= {*waiting}
 
     def _adopt(self, network: Network, moved: list[str]) -> int:
         """Returns a time by which the successors run, and all running hosts and clients know."""

@@ -11,6 +11,7 @@ from entlink.runtime.config.network import Arrival, Network
 from entlink.runtime.errors import NetworkError
 
 WITHDRAWN = "the wish was withdrawn"
+BEAT_EVERY_S = 1.0
 _KEPT_FOR_S, _LONGEST_S = 600, 86_400
 _WAITS = 10
 
@@ -39,6 +40,8 @@ class Move(Struct, frozen=True, omit_defaults=True):
     """These recorders have the bills of one that moves, so they must keep these incarnations."""
     to: dict[str, str] = {}
     """The standby of each part that is not to go to its first."""
+    beats: int = 0
+    """The command raises this while the wish is unclaimed, to show that it still stands."""
 
     @property
     def lasts_s(self) -> int:

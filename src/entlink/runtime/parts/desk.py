@@ -50,7 +50,8 @@ class Question(Struct):
     """How a node is to leave."""
     nodes: dict[str, int] = {}
     """The incarnations that a supervisor is to withhold for their move, or to release."""
-    since_ns: int | None = None
+    since_ns: int = 0
+    stops: bool = False
     """See `Fleet.withhold`."""
 
 

@@ -198,17 +198,13 @@ class Fleet:
     def stop(self, target: str) -> None:
         self._end([self.part_for(target)], STOP_GRACE_S)
 
-    def withhold(self, nodes: dict[str, int], since_ns: int | None) -> None:
-        """Start none of these incarnations until `release`, unless one has just restarted.
-
-        With the time at which they were seen, they are stopped. Otherwise each is in its first run.
-        """
+    def withhold(self, nodes: dict[str, int], since_ns: int, *, stops: bool) -> None:
+        """Start none of these incarnations until `release`, unless one has restarted since then."""
         for node in nodes.keys() & self._children.keys():
-            started = self._children[node].started
-            if node not in self.first_runs if since_ns is None else started > since_ns:
+            if self._children[node].started > since_ns:
                 raise NetworkError(f"{node} has just restarted")
         self._withheld |= nodes
-        if since_ns is not None:
+        if stops:
             self._end(own := [part for part in self.parts if part in nodes], STOP_GRACE_S)
             for node in own:
                 self.start(node)

@@ -102,7 +102,7 @@ class Launcher:
             if question.what == "reload":
                 self._fleet.rearrange()
             elif question.what == "withhold":
-                self._fleet.withhold(question.nodes, question.since_ns)
+                self._fleet.withhold(question.nodes, question.since_ns, stops=question.stops)
             elif question.what == "release":
                 self._fleet.release(question.nodes)
             elif question.what == "trust" and self._warden:

@@ -30,7 +30,7 @@ from entlink.runtime.parts.desk import Question
 from entlink.runtime.takeover import local_nodes, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.errands import Errand
-from entlink.runtime.takeover.past_wishes import PastWishes
+from entlink.runtime.takeover.past_wishes import NewWishes, PastWishes
 from entlink.wire.client_messages import Report
 
 PATIENCE_S = 5.0
@@ -47,7 +47,7 @@ class Moves:
         self._claim = os.urandom(8).hex()
         self._threads: dict[str, Thread] = {}
         self._open: set[str] = set()
-        self._past = PastWishes(layout)
+        self._past, self._new = PastWishes(layout), NewWishes()
         self._writing, self._returning = Lock(), Errand(_RETRY_S)
         self._has_heritage = custody.is_confirmed
         """Whether an earlier warden of this supervisor may have left nodes stopped."""
@@ -56,8 +56,10 @@ class Moves:
         """Claim this host's wishes. Returns whether it has, as the notices are then out of date."""
         own = [at for at in notices.moves.values() if at.host == self._host and not at.is_over]
         self._open = self._past.sift({wish.id for wish in own if not wish.is_return})
-        if revived := [at for at in own if not (at.is_return or at.id in self._open)]:
-            log.warning("withdraws a wish that had ended, as etcd has gone back")
+        revived = [at for at in own if not (at.is_return or at.id in self._open)]
+        own, abandoned = self._new.look(own, time.monotonic())
+        if revived := revived + abandoned:
+            log.warning("withdraws a wish that had ended, or whose command is gone")
             for wish in revived:
                 board.withdraw_move(wish)
             return True
@@ -84,8 +86,8 @@ class Moves:
     def is_writing(self) -> bool:
         return self._writing.locked() or self._returning.is_busy
 
-    def send_back(self, network: Network, unserved: Mapping[str, list[str]]) -> None:
-        """These nodes are drained until they restart, and return only from their first process.
+    def send_back(self, network: Network, unserved: Mapping[str, list[str]], seen_at: int) -> None:
+        """These nodes are drained until they restart, and two standbys often race for a version.
 
         So they run on during the write, and are only kept from starting again.
         """
@@ -100,7 +102,7 @@ class Moves:
                 try:
                     (board := self._new_board()).change_move(wish)
                     self._custody.doubt_version(True)
-                    self._tell_supervisor(Question("withhold", nodes=nodes))
+                    self._tell_supervisor(Question("withhold", nodes=nodes, since_ns=seen_at))
                     if board.append(version, network.revision, wished=wish):
                         log.warning("sends back %s, whose links wait", " ".join(nodes))
                 finally:
@@ -185,7 +187,7 @@ class Moves:
             raise NetworkError(trouble)
         self._custody.doubt_version(True)
         nodes = {node: wish.parts[node] for node in wish.drained}
-        self._tell_supervisor(Question("withhold", nodes=nodes, since_ns=since_ns))
+        self._tell_supervisor(Question("withhold", nodes=nodes, since_ns=since_ns, stops=True))
         return network, left
 
     def _write(self, wish: Move, checked: Network) -> None:

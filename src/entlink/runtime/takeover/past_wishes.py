@@ -1,18 +1,25 @@
-"""The wishes that a host has seen end, so that a snapshot of etcd cannot bring one back.
+"""Keeps a snapshot of etcd from bringing back a wish that has ended.
 
-Calling a move off makes no version, so nothing else would show that etcd has gone back.
+Calling a move off makes no version, so nothing else would show that etcd has gone back. A host
+remembers the wishes that it has seen end. One that came while it was out of touch with etcd counts
+only once its command has shown that it still waits.
 """
 
-from collections.abc import Set
+import math
+from collections.abc import Iterable, Set
 from contextlib import suppress
 
 import msgspec
 
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.moves import BEAT_EVERY_S, Move
 from entlink.runtime.errors import NetworkError
 
 _KEPT = 1024
+_IN_TOUCH_S = 1.0
+"""No etcd is restored between two looks that are so close."""
+_ABANDONED_AFTER_S = 5 * BEAT_EVERY_S
 
 
 class PastWishes:
@@ -33,3 +40,26 @@ class PastWishes:
                 data = msgspec.json.encode((self._open, self._ended))
                 files.write(self._file, data, files.PRIVATE)
         return still_open
+
+
+class NewWishes:
+    def __init__(self) -> None:
+        self._looked_at_s = -math.inf
+        self._live: set[str] = set()
+        self._doubted: dict[str, tuple[int, float]] = {}  # each one's beats, and since when
+
+    def look(self, wishes: Iterable[Move], now_s: float) -> tuple[list[Move], list[Move]]:
+        """Returns those of this host's open wishes that count, and those that are abandoned."""
+        is_in_touch, self._looked_at_s = now_s - self._looked_at_s < _IN_TOUCH_S, now_s
+        known, live, doubted, abandoned = self._doubted if is_in_touch else {}, [], {}, []
+        for wish in wishes:
+            beats, since_s = known.get(wish.id, (wish.beats, now_s))
+            is_new = is_in_touch and wish.id not in known
+            if wish.id in self._live or wish.claim or is_new or wish.beats > beats:
+                live.append(wish)
+            elif now_s > since_s + _ABANDONED_AFTER_S:
+                abandoned.append(wish)
+            else:
+                doubted[wish.id] = beats, since_s
+        self._live, self._doubted = {wish.id for wish in live}, doubted
+        return live, abandoned

@@ -1,8 +1,9 @@
 """Finds the nodes that must go back to their former host, as links wait for the disks there.
 
 Such a disk counts again only on links that its successor has never served. That holds for a link
-which waits in the successor's first process. Only a new version can end the wait, and the return is
-added only if there has been none. The host reports those links, in case it is lost too.
+which has waited in the successor's first process, or whose ends were taken over together. Only a
+vouch can end that wait, and the return is added only if there has been no new version. The host
+reports those links, in case it is lost too, or restarts.
 """
 
 import logging
@@ -14,8 +15,10 @@ from msgspec.structs import replace
 
 from entlink.model.names import link_name
 from entlink.runtime import leaving
+from entlink.runtime.config.board import HostReport
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.linux import now_ns
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.takeover import local_nodes, rules
@@ -53,6 +56,8 @@ class Returns:
         self._layout, self._host = layout, host
         self._errand = Errand(ASK_EVERY_S)
         self._ready: tuple[Revision, dict[str, list[str]]] = Revision(), {}
+        self.seen_at = 0
+        """The nodes that are `ready` were drained at some later time."""
         self._staying: dict[str, int] = {}
         """The incarnation of each node that has no reason to return, or no right."""
         self._waited: dict[str, tuple[int, set[str]]] = {}
@@ -84,20 +89,30 @@ class Returns:
             if links and number == network.incarnation(node).number
         }
 
+    def recall(self, last: HostReport | None) -> None:
+        """Take on what an earlier warden of this host has reported."""
+        for node, links in last.unserved.items() if last else ():
+            if last and node not in self._waited:
+                self._waited = self._waited | {node: (last.incarnations.get(node, 0), {*links})}
+
     def _review(self, network: Network, homes: Mapping[str, set[str]]) -> None:
-        reports = self._inspect(network, homes)
+        seen_at, reports = now_ns(), self._inspect(network, homes)
         supervisor = locks.supervisor_name(self._host)
         if (answer := desk.ask(self._layout, supervisor, Question("report"), 5)) is None:
             return
         waiting = {}
         for report in reports:
             node = report.node
-            if node not in answer.first_runs or all(end.has_whole_history for end in report.links):
+            if is_first := node in answer.first_runs:
+                self._note_waits(network, report)
+            unserved = {*self.unserved(network).get(node, ()), *network.arrivals[node].unserved}
+            if not (is_first or unserved) or all(end.has_whole_history for end in report.links):
                 if node in answer.started:
                     self._staying[node] = network.incarnation(node).number
                 continue
-            self._note_waits(network, report)
             links = rules.waiting_links(network, node, report.links)
+            if not (is_first or unserved.issuperset(links)):
+                continue
             is_expected = links and rules.homeward(network, node, links, homes[node])
             if is_expected and self._may_leave(network, report):
                 waiting[node] = report
@@ -108,6 +123,7 @@ class Returns:
             network, waiting.keys() - idle.keys(), lambda client: client.drain(until="restarted")
         )
         self._ready = network.revision, rules.returning(network, idle)
+        self.seen_at = seen_at
 
     def _note_waits(self, network: Network, report: Report) -> None:
         node, number = report.node, network.incarnation(report.node).number

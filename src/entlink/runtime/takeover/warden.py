@@ -235,6 +235,7 @@ class Warden:
     def _report(self, notices: Notices) -> HostReport:
         custody, witnesses = self._custody, self._witnesses
         missing = sorted(witnesses.missing)
+        self._returns.recall(notices.reports.get(self._host))
         return HostReport(
             custody.version.revision.without_ancestors(),
             release=self._options.release,
@@ -332,6 +333,6 @@ class Warden:
             log.warning("drops the ways back that the release on %s cannot read", behind)
 
     def _send_back(self, notices: Notices) -> None:
-        network = self._network
+        network, seen_at = self._network, self._returns.seen_at
         if unserved := self._returns.ready(network, rules.homes(network, notices, self._host)):
-            self._moves.send_back(network, unserved)
+            self._moves.send_back(network, unserved, seen_at)
