@@ -744,6 +744,8 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 - tests/virtual/test_open_bills.py is now test_bills_without_witnesses.py. Its first test passes in both cases, and a new one fails for hosts that are set up again. The control of its last test loses the disk after 7 s, where it waited 70 s, and at either end.
 - The two tests of test_open_lost_ids.py pass, in test_known_losses.py and test_new_links_of_moved_nodes.py. The second now gives its link `first_ends`, and a link that is only vouched for must refuse.
 - Two tests imitate a new link by emptying disks. Their nodes now also forget that they have run: that second test, and the case `never had the link` in test_witnesses_of_old_disks.py.
+- The seed search's probes have IDs of their own. If both disks of a link are lost and a store is still at fault, a probe that is refused as `catching_up` is placed again at once with a made-up ID, which must be admitted in 100 ms. [No rule](bounded-losses.md) can admit the first and never bill twice. No fixed seed needs this; one in 6,000 fresh ones did.
+- The test of a move that its host never saw is now in tests/takeover/test_wishes.py, with a case in which the command still waits. The test of a return after a restart also restarts the host.
 
 ## Waiting calls
 

@@ -20,6 +20,9 @@ Each row gives two runs that the party which must act cannot tell apart, and in 
 | A station that is silent past the deadline puts pairs in doubt (tests/link/test_grants.py) | A node restarts, and the station is dead for good. The receiver must hear of all the order's pairs, and then of its outcome. | The station is only silent, for longer than the nodes waited in the first run. "In doubt" is true in both. |
 | A void that is not in doubt later turns false | A client gives up measured pairs, and their void is told. That client exits, and both disks go back to before the loss. | Both nodes lose power at the moment of those copies, and a successor must get the pairs. |
 | Former nodes serve again with an old `network.json` | Both ends have moved. Their former hosts start with the earlier file, and reach only each other. They must not serve. | Nothing has moved, and the two are cut off from the rest. Their link must serve. |
+| A removed link's order is not `failed` | The order is fulfilled, and its holder exits. The link is removed, and both ends start from old disks, with no station to count its pairs. | Both ends lose power before its last pairs, and the link is removed. |
+| An end runs on after a removal that it never saw | It is down while the link is removed and the earlier file is put back, and its peer is then silent. | Nothing was removed, and a measured order must outlast the peer's outage. |
+| A new client settles for a replaced node | The node is cut off and replaced, and its successor is slow to answer. | The node is sound, and its standby's host is dead for good. |
 | An order runs for its whole deadline again | Every clock reboots, and the outage outlasts the deadline. | It is short, and a wall clock jumps ahead. |
 
 A disk at the station would narrow the first two, but the station may lose that too.

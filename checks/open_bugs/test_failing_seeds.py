@@ -15,14 +15,6 @@ def assert_never(kind, draw, seed, split=False):
         assert kind not in {each.kind for each in run_case(replace(case, seed=life)).failures}, life
 
 
-def test_an_order_that_a_removed_link_refused_is_never_unconfirmed():
-    assert_never("needless_unconfirmed", "overdue", 1000026671)
-
-
-def test_links_serve_soon_after_a_reload_during_a_cut():
-    assert_never("slow_recovery", "waits", 1000055043, split=True)
-
-
 def test_a_late_reader_on_the_only_qubit_fails_no_orders_of_others():
     assert_never("chances_overstated", "lanes", 910015746, split=True)
 

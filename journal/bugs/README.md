@@ -1280,3 +1280,8 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A further standby locked credentials out](further-standby-locks-out.md)
 - [A client took its own order for another's](question-taken-for-an-answer.md)
 - [A young link's look-ups needed both stores after a power cut](young-link-needs-both-stores.md)
+- [A move that its host never saw came back with a snapshot](unseen-wish-returns.md)
+- [An order was unconfirmed although its holder was connected](connected-holder-is-not-asked.md)
+- [An order that a removed link had refused became unconfirmed](refusal-of-a-removed-link-is-forgotten.md)
+- [A link stayed down for 1.7 s after a recalibration during a cut](recalibration-rests-its-greetings.md)
+- [A node whose disk stopped during its start looked paused](start-hangs-on-its-disk-in-silence.md)

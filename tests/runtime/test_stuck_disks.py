@@ -2,7 +2,6 @@
 
 import fcntl
 import signal
-import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
@@ -69,12 +68,10 @@ def test_a_node_goes_on_and_names_the_file(cluster, fulfil):
     assert "has not ended" in cluster.layout.log("a").read_text()
 
 
-@pytest.mark.xfail(reason="nothing times a start's reads", raises=AssertionError, strict=True)
 def test_a_starting_node_names_the_file_too(cluster):
     cluster.supervisor.stop("a")
     with leased(cluster.layout.node_disk("a").glob("log.*")):
         cluster.supervisor.start("a")
-        time.sleep(4)
-        log = cluster.layout.log("a").read_text()
+        complaint = f"reading {cluster.layout.node_disk('a')} has not ended"
+        eventually(lambda: complaint in cluster.layout.log("a").read_text())
     cluster.supervisor.wait_ready()
-    assert "has not ended" in log

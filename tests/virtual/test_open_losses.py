@@ -1,4 +1,4 @@
-"""Outcomes that removals, old disks and backups still lose or blur. Each is a known issue."""
+"""Outcomes that removals, old disks and backups still lose or blur."""
 
 import pytest
 

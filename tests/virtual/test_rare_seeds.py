@@ -16,6 +16,9 @@ from entlink.lab.virtual.search.trial import run_case
         (1000065291, "mixed", False),
         (910237, "seals", False),
         (46, "seals", False),
+        (1000026671, "overdue", False),
+        (1000055043, "waits", True),
+        (1129, "waits", False),
     ],
 )
 def test_a_seed_that_seldom_failed_breaks_no_promise(seed, draw, split):

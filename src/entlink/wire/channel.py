@@ -185,7 +185,7 @@ class Channel(SealedStream, metaclass=Slotted):
         return is_due or is_unasked
 
     def greet_as_newcomer(self) -> None:
-        """Until the first session, greetings stay frequent on a crowded machine too."""
+        """Until the next session, greetings stay frequent on a crowded machine too."""
         self._handshake.is_newcomer = True
 
     def hurry_greetings(self) -> None:

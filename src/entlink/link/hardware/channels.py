@@ -82,6 +82,7 @@ class Hardware:
         if end.calibration.name != self._calibration_name:
             self._calibration_name = end.calibration.name
             self.station.reset()  # which ends the epoch, and makes it say again what it has found
+            self.station.greet_as_newcomer()  # A station that runs on would not greet this end.
 
     def _note_device(self, end: LinkEnd) -> None:
         """A machine loses its own datagrams only when a socket is full, and then both copies."""

@@ -120,7 +120,7 @@ class Tally:
         if quote.reason is Reason.LINK_DOWN:
             answer.final = connection.is_first_with(ticket.name, submitted)
         else:
-            answer.needs_verdict = is_given_up
+            answer.needs_verdict = is_given_up or self._may_be_at_peer(connection, quote, submitted)
         if MADE_UP not in ticket.name:
             is_cut_off = is_given_up or quote.reason in (Reason.LINK_DOWN, Reason.CATCHING_UP)
             answer.id_may_be_in_use = self._may_lack(ticket.name, now, is_cut_off=is_cut_off)
@@ -161,6 +161,14 @@ class Tally:
         self._totals.refused(self._link, flow, ticket, why, now)
         kind: Kind = connection.app, "refused", why.reason, why.cause
         self._note(kind, NotedSetback(ticket, why.chance, now, noted))
+
+    def _may_be_at_peer(
+        self, connection: ClientConnection, quote: Quote, submitted: int | None
+    ) -> bool:
+        """An end that restarted at its link's removal cannot tell what became of an earlier try."""
+        is_resent = submitted is not None and submitted < connection.greeted_at
+        is_unsure = is_resent and not self._end.book.had_all_at_removal
+        return is_unsure and quote.reason is Reason.NO_SUCH_LINK
 
     def _may_lack(self, name: str, now: int, *, is_cut_off: bool) -> bool:
         """Whether there may be an order of this name that this end cannot answer for."""

@@ -258,6 +258,8 @@ class Verdicts:
         """Whether the holder runs. It is None for one on another machine that is not connected."""
         if order.is_released or order.app not in self._clients.config.applications:
             return False
+        if order.record.both_ends_restarted and self._clients.find(order.app, order.holder):
+            return True  # It may have been told that the order is unknown, and is asked again.
         return self._readers.has_holder(order) or self._end.host.is_alive(
             order.record.holder.lifeline
         )

@@ -28,7 +28,7 @@ from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
 from entlink.runtime.parts.part import CoreHost
 from entlink.runtime.parts.slow_disk import SlowDisk
-from entlink.runtime.parts.starts import name_of_stop
+from entlink.runtime.parts.starts import name_of_stop, timing_reads
 from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
@@ -58,11 +58,12 @@ class NodeHost(CoreHost):
         config, self._clean_stop = self._config(), layout.clean_stop(settings.name, folder)
         owner, self._started_at = settings.network.owner_of_disk(settings.name), now_ns()
         try:
-            self._restored = folder / disk_swap.RESTORED
-            is_restored = exists(self._restored)
-            self._disk = SlowDisk(folder, config.name)
-            self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
-            self._node = self._open_node(config)
+            with timing_reads(folder):
+                self._restored = folder / disk_swap.RESTORED
+                is_restored = exists(self._restored)
+                self._disk = SlowDisk(folder, config.name)
+                self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
+                self._node = self._open_node(config)
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
         self._disk.bound_reads()

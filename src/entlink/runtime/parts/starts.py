@@ -1,10 +1,12 @@
 """What a node knows of its own starts: whether this is the first, and whether it was planned."""
 
+import logging
 import os
 import socket
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from threading import Timer
 
 from entlink.model.config import Start
 from entlink.model.names import link_name
@@ -19,6 +21,9 @@ from entlink.wire.channel import peer_channel_name
 from entlink.wire.handshake import Dialer, Listener
 
 _GREETINGS = 3
+_READS_WITHIN_S = 3
+
+log = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -41,6 +46,18 @@ def noting_start(
     if not is_clean:
         with suppress(OSError):
             layout.unplanned_starts(node).write_text(str(count + 1))
+
+
+@contextmanager
+def timing_reads(folder: Path) -> Iterator[None]:
+    """A starting node cannot answer, so only its log can name a disk that has stopped."""
+    complaint = "reading %s has not ended after %d s: its disk is slow, or does not answer"
+    (timer := Timer(_READS_WITHIN_S, log.warning, (complaint, folder, _READS_WITHIN_S))).start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        timer.join()
 
 
 def _use_up(note: Path) -> bool:

@@ -11,7 +11,7 @@ from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.node_host import NodeHost
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
-from entlink.runtime.parts.starts import name_of_stop, noting_start
+from entlink.runtime.parts.starts import name_of_stop, noting_start, timing_reads
 from entlink.runtime.workers import count, ledgers
 from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
@@ -28,9 +28,10 @@ def start_node(
     settings, folder = read_node_settings(layout, name), layout.node_disk(name)
     cpus = count.usable_cpus(is_supervised=is_supervised)
     try:
-        former_homes, is_empty = ledgers.homes_in(folder), not matching(folder, "*")
-        _prepare(folder, settings, cpus)
-        homes = ledgers.homes_in(folder)
+        with timing_reads(folder):
+            former_homes, is_empty = ledgers.homes_in(folder), not matching(folder, "*")
+            _prepare(folder, settings, cpus)
+            homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
     since = options.baton.unused_since or settings.network.revision.number

@@ -1,6 +1,6 @@
 """What the audit cannot see: that a healed cluster serves, drains and remembers."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import compress
 
 from msgspec import Struct
@@ -60,11 +60,12 @@ def recovers_from_noise(cluster: Cluster, case: Case) -> Iterator[Failure]:
                 yield Failure("still_noisy", f"{link.name} has {end.measured}")
 
 
-def serves_again(cluster: Cluster) -> Iterator[Failure]:
+def serves_again(cluster: Cluster, lossy: Container[str] = ()) -> Iterator[Failure]:
     """Both ends of each link admit an order within a second of the last fault, and fulfil it.
 
     A link that still has earlier orders may say that it is busy, and is then asked again later.
-    So is a slow link that awaits new test pairs after a reboot.
+    So is a slow link that awaits new test pairs after a reboot. While a store is away, a `lossy`
+    link need admit only an ID that the library makes up.
     """
     loop = cluster.loop
     loop.run_until(cluster.faults.healed_at + SERVES_WITHIN_NS - PROBE_ANSWER_NS)
@@ -72,6 +73,10 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
     ways += [(b, a) for a, b in ways]
     probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in ways]
     loop.run_until(loop.now + PROBE_ANSWER_NS)
+    for i, (node, peer) in enumerate(ways):
+        if link_name(node, peer) in lossy and _awaits_a_store(cluster, probes[i]):
+            probes[i] = cluster.app(node, PROBE).order(peer, PROBE_TERMS, is_made_up=True)
+            loop.run_until(loop.now + PROBE_ANSWER_NS)
     is_admitted = [probe.chance is not None for probe in probes]
     if any(probe.chance is None and not probe.declined for probe in probes):
         serving = _links_that_delivered(cluster, loop.now - PROBE_ANSWER_NS)
@@ -232,6 +237,11 @@ def _links_that_delivered(cluster: Cluster, since: int) -> set[str]:
     batches = (r for r in cluster.history if isinstance(r, records.Stored | records.Measured))
     ends = {(link_of(batch.prefix), batch.node) for batch in batches if batch.t >= since}
     return {name for name, k in cluster.links.items() if {(name, k.a), (name, k.b)} <= ends}
+
+
+def _awaits_a_store(cluster: Cluster, probe: ClientOrder) -> bool:
+    is_refused = isinstance(probe.declined, Quote) and probe.declined.reason is Reason.CATCHING_UP
+    return is_refused and not all(each.is_sound for each in cluster.recorders)
 
 
 def _was_busy(probe: ClientOrder) -> bool:

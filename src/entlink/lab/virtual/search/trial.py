@@ -26,6 +26,7 @@ from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.plots.play import Play
 from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
 from entlink.lab.virtual.search.repeats import SecondClients
+from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.lab.virtual.search.tickets import TicketChecks
 from entlink.lab.virtual.search.window_checks import WindowChecks
 from entlink.model.names import order_name
@@ -66,7 +67,8 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
                 failures += checks.drains(cluster, case)
-            failures += checks.serves_again(cluster)
+            lossy = [link for link in cluster.links if both_disks_lost(case.strikes, link)]
+            failures += checks.serves_again(cluster, lossy)
             failures += checks.drains(cluster, case)
             tickets.look_up_at_last()
             failures += windows.failures()
