@@ -115,6 +115,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [Shedding at a steady rate](steady-shedding.md)
 - [Why the metro's goodput fell as its load rose](metro-under-overload.md)
 - [Charging timed sets for the time that they deny](denied-time.md)
+- [One meter for each application](meters.md)
 
 ## Processes and speed
 

@@ -751,3 +751,7 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 
 - The library no longer asks `get_receiver` before a try, and the first call in a line needs no look-up. So two tests in tests/client/test_waiting.py hold back other questions: the quote, and the look-ups of two calls behind a third.
 - The planted defect "no line" now patches `WaitingLine.is_first`. The search must find it as before.
+
+## One meter
+
+- `test_later_deadlines_let_a_flood_run_ahead_only_on_an_idle_link` demanded that an application with a tenth gets over half of an idle link, which is [the bug](bugs/limit-loses-count.md). Its successor bounds that case too, and keeps the bounds beside a rival.

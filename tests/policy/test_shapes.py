@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from entlink.model.delays import Delay
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, US
-from entlink.policy import explanations
+from entlink.policy import offers
 from entlink.policy.plans import plan_for
 from tests.policy.test_admission import NOW, QUICK, SERIAL, job, policy_for
 from tests.support.virtual import ONE_PAIR, SENSING, link
@@ -61,8 +61,8 @@ def test_a_long_shot_on_a_slow_link_loses_only_the_reserve_of_its_chance():
 
 
 def test_repeated_refusals_for_slow_hand_overs_share_their_counter_offers(monkeypatch):
-    policy, searches, later = policy_for(link(decay_ms=25)), [], explanations._later
-    monkeypatch.setattr(explanations, "_later", lambda *given: searches.append(1) or later(*given))
+    policy, searches, later = policy_for(link(decay_ms=25)), [], offers.later
+    monkeypatch.setattr(offers, "later", lambda *given: searches.append(1) or later(*given))
     for ms in range(0, 500, 10):
         delays = QUICK._replace(taking=Delay(2 * MS, 3 * MS + ms))
         quote = policy.admit(job(ONE_PAIR, now=NOW + ms * MS, delays=delays), NOW + ms * MS)

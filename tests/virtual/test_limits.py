@@ -106,8 +106,9 @@ def _pairs_of_a_flood(terms, rival, window=""):
 
 
 @pytest.mark.parametrize("terms", [key(20, 6000), Terms("keep", 20, 0.7, 50_000, hold_ms=1)])
-def test_later_deadlines_let_a_flood_run_ahead_only_on_an_idle_link(terms):
-    assert _pairs_of_a_flood(terms, None) > 0.5
+def test_later_deadlines_let_no_flood_past_its_share(terms):
+    """On an idle link it may have now what its share will have paid for by those deadlines."""
+    assert 0.07 < _pairs_of_a_flood(terms, None) < 0.1 * (20 + terms.deadline_ms / 1000) / 20
     assert 0.07 < _pairs_of_a_flood(terms, LONG["measured"](0.1)) < 0.14
 
 

@@ -1,16 +1,10 @@
 """Modest orders that other clients still get refused, or make fail. Each is a known issue."""
 
-import pytest
-
-from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
-from entlink.link.ration import Ration
 from entlink.model.orders import Terms
-from entlink.model.refusals import too_busy
 from entlink.model.time import MS
-from entlink.wire.queries import GetLevels
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_full_machine import share_fulfilled
@@ -94,33 +88,3 @@ def test_a_prompt_client_is_admitted_whatever_its_application_s_other_client_doe
         orders.append(client.order("b", Terms("keep", 1, 0.9, 60, hold_ms=5), id=str(len(orders))))
         cluster.run(0.1)
     assert share_fulfilled(orders[::2]) > 0.95
-
-
-@fails_if("reads_late", "whether an order fits an idle link is judged with the present delays")
-def test_a_refusal_for_passing_delays_has_a_time_to_retry(reads_late):
-    for life in range(4):
-        cluster = Cluster([link(qubits=8, emitters=1, success_prob=1e-4, decay_ms=900)], seed=life)
-        cluster.app("a").habits, orders = Habits(dawdle=0.5 * reads_late, dawdle_ns=90 * MS), []
-        for _ in range(200):
-            orders.append(cluster.app("a").order("b", Terms("keep", 1, 0.9, 3000, hold_ms=0)))
-            cluster.run(0.05)
-        refusals = [order.declined for order in orders if order.declined]
-        assert refusals and all(each.retry_after_ms for each in refusals)
-
-
-@pytest.mark.parametrize("was_admitted", [False, True])
-def test_the_librarys_refusals_for_cpu_are_counted(monkeypatch, was_admitted):
-    """The answer to the first order names a turn, as that of a full node does."""
-    cluster = Cluster([link()], stores=1)
-    app = cluster.app("a")
-    with monkeypatch.context() as patch:
-        patch.setattr(Ration, "objection", lambda *_: None if was_admitted else too_busy(MS))
-        orders = [app.order("b", ONE_PAIR)]
-        cluster.run(0.1)
-    app.session._holdback.note("b", 500, app.now())
-    for _ in range(2):
-        orders.append(app.order("b", ONE_PAIR, is_made_up=True))
-        cluster.run(1)
-    bill(cluster)
-    (level,) = cluster.recorders[0].ask(GetLevels()).levels
-    assert level.refused == sum(bool(order.declined) for order in orders) > 0

@@ -15,9 +15,9 @@ def known(promise, *seeds):
     [
         known("window_refuses", 14, 48, 113, 178),
         known("newcomer_refused", 46, 49, 125, 140),
-        known("limit_passed", 20, 35, 122, 143),
-        known("locked_out", 443, 694, 1060),
-        known("false", 4, 17, 18, 163),
+        ("limit_passed", (20, 35, 143, 148)),
+        ("locked_out", (447, 449, 694)),
+        ("false", (4, 17, 18, 138, 163, 279, 508, 665, 812, 1137)),
     ],
 )
 def test_no_plot_breaks(promise, seeds):

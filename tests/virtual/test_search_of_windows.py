@@ -6,12 +6,12 @@ from entlink.lab.audit.report import Kind
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.link.lead import windows as lead_windows
 from entlink.link.lead.windows import LeadWindows
-from entlink.model.allowance import Meter
 from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import over_limit
 from entlink.node.service.windows import WindowService
 from entlink.policy.admission import Admission
 from entlink.policy.calendar import Calendar
+from entlink.policy.meters import Meter, Meters
 from tests.support.virtual import ONE_PAIR, SENSING, key
 from tests.support.windows import HOUR_S, Desk, network, poisson
 from tests.virtual.test_limits import limit
@@ -69,7 +69,7 @@ def test_the_audit_finds_a_window_that_is_open_at_the_wrong_time(monkeypatch):
 def test_the_audit_finds_a_limit_that_is_not_enforced(monkeypatch, terms, is_enforced):
     if not is_enforced:
         monkeypatch.setattr(Calendar, "beyond_limits", lambda *_: None)
-        monkeypatch.setattr(Calendar, "in_debt", lambda *_: None)
+        monkeypatch.setattr(Meters, "refusal", lambda *_: None)
     cluster = network()
     limit(cluster, "b", max_share=0.1, max_duration_ms=30_000)
     cluster.run(1.1)
@@ -104,7 +104,7 @@ def test_the_audit_finds_refusals_for_a_limit_or_window_that_does_not_apply(
 @pytest.mark.parametrize("is_repaid", [True, False])
 def test_the_audit_finds_a_debt_that_is_never_repaid(monkeypatch, is_repaid):
     if not is_repaid:
-        monkeypatch.setattr(Meter, "backlog_ns", lambda meter, part, _: meter.owed_ns / part)
+        monkeypatch.setattr(Meter, "advance", lambda *_: None)
     cluster = network()
     limit(cluster, "b", max_share=0.1)
     cluster.run(1.1)

@@ -35,7 +35,7 @@ def test_a_request_that_has_waited_through_a_new_epoch_is_refused(cluster, monke
 @pytest.mark.parametrize("nodes", ["ab", "ba"])
 def test_a_defect_in_a_step_refuses_only_that_order(cluster, monkeypatch, planning_faults, nodes):
     app = cluster.app(nodes[0])
-    monkeypatch.setattr(standing_admission, "_TRIED_AT_ONCE", -1)
+    monkeypatch.setattr(standing_admission, "TRIED_AT_ONCE", -1)
     with monkeypatch.context() as broken:
         broken.setattr(standing, "place", lambda *_: (1 / 0 for _ in range(1)))
         order = app.order(nodes[1], STANDING)

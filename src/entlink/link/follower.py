@@ -62,6 +62,7 @@ class Follower:
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
             records.Found: self._on_found,
+            records.Metered: lambda metered, _: end.replica.receive(metered),
             **dict.fromkeys(decisions, self._on_decision),
         }
 

@@ -18,16 +18,3 @@ class Allowance:
     def charge(self, took_ns: int, now: int) -> None:
         price = min(_LEAST_PRICE + took_ns / _PRICE_STEP_NS, _MOST_PRICE)
         self.ready_at = max(self.ready_at, now - CREDIT_NS) + int(price * took_ns)
-
-
-@dataclass(slots=True)
-class Meter:
-    """The link time that some orders would still need, if they had only a part of the link."""
-
-    owed_ns: float = 0.0
-    at: int = 0
-
-    def backlog_ns(self, part: float, now: int) -> float:
-        """How long they would still take."""
-        self.owed_ns, self.at = max(self.owed_ns - max(part * (now - self.at), 0), 0), now
-        return self.owed_ns / max(part, 1e-9)

@@ -52,6 +52,8 @@ class Reservation(Struct, frozen=True, array_like=True):
     """The part of the link's time that a long measured order has booked, if that is known."""
     is_in_window: bool = False
     """Whether it was admitted into the window that it names."""
+    max_share: float | None = None
+    """The operator's limit that it was admitted under, if there was one."""
 
     @property
     def delays(self) -> Delays:

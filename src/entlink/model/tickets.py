@@ -7,7 +7,7 @@ receiver, and numbers the lane's orders from 1.
 import re
 from typing import NamedTuple
 
-from entlink.model.names import MADE_UP
+from entlink.model.names import MADE_UP, flow_of, is_quote
 from entlink.model.orders import Terms
 
 LONGEST_DEADLINE_MS = 1000
@@ -34,6 +34,16 @@ def may_use_ticket(terms: Terms) -> bool:
 def lane_prefix(client: str, peer: str, lane: int) -> str:
     """Each ID of the lane is this and a number."""
     return f"{client}{MADE_UP}{peer}{MADE_UP}{lane}."
+
+
+def quote_id(client: str, number: int) -> str:
+    """No order can have it."""
+    return f"?{number}{MADE_UP}{client}"
+
+
+def lanes_of_asker(name: str) -> str:
+    """If the name is a quote's, how the lanes of the client that asks for it begin."""
+    return f"{flow_of(name)}/{name.rpartition(MADE_UP)[2]}{MADE_UP}" if is_quote(name) else ""
 
 
 def parse_ticket(order: str) -> TicketId | None:

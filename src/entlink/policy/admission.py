@@ -17,6 +17,7 @@ from entlink.model.physics import Calibration
 from entlink.model.reservation import Place
 from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, limits, standing_admission, starts
+from entlink.policy.advice import Advice
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
 from entlink.policy.duration import risk
@@ -38,7 +39,6 @@ from entlink.policy.room import (
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
 from entlink.policy.shares import HOARDING, Flow, Room, Shares, has_place
-from entlink.policy.slow_steps import FOR_SLOW_STEPS, SlowRefusal
 from entlink.policy.squeezes import passing
 from entlink.policy.warming import WarmingClaim
 from entlink.policy.windows import Slice
@@ -67,7 +67,7 @@ class Admission(Schedule):
 
     def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
         super().begin(clock, calibrated, link, now)
-        self._claim, self._shapes = WarmingClaim(), Shapes(self)
+        self._claim, self._shapes, self._advice = WarmingClaim(), Shapes(self), Advice(self)
         self._accounts: dict[Slice, Flow] = {}
         if self._shares_on != (clock, calibrated):
             self._shares = Shares(partial(needs_room, self), self.reserve)
@@ -80,6 +80,24 @@ class Admission(Schedule):
         self._accounts = {w: flow for w, flow in self._accounts.items() if w in self.slices.near}
 
     def quote(self, job: Job, now: int) -> Quote:
+        if quote := self._without_the_queue(job, now):
+            return self._advice.complete(job, quote, now) if quote.reason else quote
+        if refusal := self._shapes.of(job, worth_at(self._shares.load)).refusal:
+            return self._advice.complete(job, refusal, now)
+        flow = self._flow_as_it_is(job, now)
+        return self._answer(job, flow, self.judge(job, flow, now), now)
+
+    def try_out(self, job: Job, now: int) -> Quote:
+        quote = self._without_the_queue(job, now) or explanations.impossible(self.link, job.terms)
+        if quote:
+            return quote
+        judgement = self.judge(job, self._flow_as_it_is(job, now), now)
+        if judgement.cause is None:
+            return Quote(judgement.chance)
+        return explanations.passing_refusal(judgement.chance, judgement.cause)
+
+    def _without_the_queue(self, job: Job, now: int) -> Quote | None:
+        """A limit's refusal, or any answer to a standing order. With None, `judge` is ready."""
         self.queue.catch_up()
         if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
             return refusal
@@ -88,19 +106,20 @@ class Admission(Schedule):
         if self.standing.is_stale:
             self.standing.review()
         self._shares.refresh(self._capacity, now)
-        if refusal := self._shapes.of(job, worth_at(self._shares.load)).refusal:
-            return refusal
-        flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
-        flow = self._account(job, job.window, flow.plan, now) if job.window else flow
+        return None
+
+    def _flow_as_it_is(self, job: Job, now: int) -> Flow:
+        known = self._accounts.get(job.window) if job.window else self._shares.flows.get(job.flow)
+        flow = known or Flow(job, self.plan(job, EASY), now)
         flow.fade(now)
-        return self._answer(job, flow, self.judge(job, flow, now), now)
+        return flow
 
     def admit(self, job: Job, now: int) -> Quote | None:
         if self.queue.entries:
             self.queue.catch_up()
         if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
             self.lobby.waits.pop(job, None)
-            return refusal
+            return self._advice.complete(job, refusal, now)
         if job.terms.periods:
             return self._admit_standing(job, now)
         if self.standing.is_stale:
@@ -111,10 +130,12 @@ class Admission(Schedule):
             if is_behind and now < wait.judge_at:
                 return None
             flow = lobby.waits.pop(job).flow
-        elif (job.delays.opening.usual_ns and (refusal := self._refuse_again(job, now))) or (
-            refusal := (shape := self._shapes.of(job, worth := worth_at(shares.load))).refusal
-        ):
+        elif job.delays.opening.usual_ns and (refusal := self._advice.too_slow_again(job, now)):
+            if known := shares.flows.get(job.flow):
+                self._note(job, known.plan, now)
             return refusal
+        elif refusal := (shape := self._shapes.of(job, worth := worth_at(shares.load))).refusal:
+            return self._advice.complete(job, refusal, now)
         else:
             is_kept = shape.worth == worth and shape.rate == self.rate
             flow = self._note(job, (is_kept and shape.plan) or self.plan(job, worth), now)
@@ -137,14 +158,6 @@ class Admission(Schedule):
         if judgement.cause is None:
             return self._take(job, flow, judgement, now)
         return self._refuse(job, flow, judgement, now)
-
-    def _refuse_again(self, job: Job, now: int) -> Quote | None:
-        flow = self._shares.flows.get(job.flow)
-        if not (flow and (last := flow.last_refusal) and now < last.until):
-            return None
-        if quote := last.repeat(job, explanations.slowest_step(job.delays), now):
-            self._note(job, flow.plan, now)
-        return quote
 
     def _is_free(self, job: Job, flow: Flow, now: int) -> bool:
         """Whether nothing but its chance can keep a plain job out, so no other rule need run."""
@@ -285,8 +298,6 @@ class Admission(Schedule):
         """A group seldom needs all its rounds, so a leg pays even for its own use only now."""
         job, shares = entry.job, self._shares
         flow, used_ns = shares.seated[job], starts.used_ns(entry, now)
-        if job.group:
-            self.calendar.charge(job, used_ns)
         if job.group and not job.window:
             shares.charge(flow, used_ns, starts.held_ns(entry), self._capacity, now)
         is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
@@ -311,10 +322,6 @@ class Admission(Schedule):
                 shares.took(flow, entry, shuts_out_ns(self, shares, entry, flow, now), now)
             if not job.group:  # A leg pays when it ends.
                 flow.had += flow.grain
-                if job.limits or job.window:
-                    self.calendar.charge(
-                        job, entry.plan.alone.time[0] if job.window else entry.plan.cost_ns
-                    )
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
@@ -330,24 +337,10 @@ class Admission(Schedule):
         if judgement.cause is None:
             return Quote(judgement.chance)
         shares, chance, cause = self._shares, judgement.chance, judgement.cause
-        refusal = partial(explanations.refusal, self, job, chance, cause, now)
-        rest_ns, last = shares.rest_ns(flow, now), flow.last_refusal
-        rest_ns = max(rest_ns, shares.timed_rest_ns(job, flow, now))
-        is_repeated = last and last.has_offers_for(job, now)
-        if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.quote.cause:
-            return replace(quote, counter_offers=last.quote.counter_offers)
-        if not shares.may_have_offers(flow, now):
-            return refusal(None, rest_ns)
-        quote = refusal(partial(self._chance_of, flow, now), rest_ns)
-        if quote.cause in FOR_SLOW_STEPS:
-            flow.last_refusal = SlowRefusal(job, quote, now)
-        return quote
-
-    def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
-        if job.limits and limits.refusal(self, job, job.limits, now):
-            return None
-        judgement = self.judge(job, flow, now)
-        return None if judgement.cause else judgement.chance
+        rest_ns = max(shares.rest_ns(flow, now), shares.timed_rest_ns(job, flow, now))
+        quote, clear_ns = explanations.refusal(self, job, chance, cause, now, rest_ns)
+        may_search = partial(shares.may_have_offers, flow, now)
+        return self._advice.complete(job, quote, now, clear_ns, may_search)
 
     def _may_wait(self, job: Job, flow: Flow, so_far: Wait | None, now: int) -> Wait | None:
         """How the job could wait for an order to end, or to hear whether a hold overstays.
@@ -516,7 +509,7 @@ class Admission(Schedule):
         job.steps = None  # The lead has taken any that an earlier judgement left to it.
         refusal = standing_admission.beyond_the_hardware(self, self.reserve, job)
         if not refusal and self._has_no_place(job):
-            refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)
+            refusal, _ = explanations.refusal(self, job, 0, Cause.PLACES, now)
         if refusal:
             return standing_admission.StandingRuling(refusal)
         ruling = standing_admission.judge(self, job, now)
@@ -545,4 +538,4 @@ class Admission(Schedule):
         elif quote.cause in (Cause.QUEUE, Cause.QUBITS):
             again = partial(standing_admission.judge, self, job, now)
             blame_timed_sets(self, self._shares, job, lambda: bool(again().booking), now)
-        return quote
+        return self._advice.complete(job, quote, now) if quote.reason else quote

@@ -11,15 +11,15 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from entlink.model.allowance import Meter
 from entlink.model.orders import Cause, Limits, Quote, Reason
 from entlink.model.refusals import over_limit
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.model.windows import MAX_AHEAD_MS
 from entlink.policy import demands
-from entlink.policy.bookings import BOOKING_NS, ROUND_NS, Bookings
+from entlink.policy.bookings import BOOKING_NS, Bookings
 from entlink.policy.demands import Demand
 from entlink.policy.job import Job
+from entlink.policy.meters import Meters
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import Queue
 from entlink.policy.timeline import Claim, stretches
@@ -31,6 +31,8 @@ _LENT_PAIRS = 30
 """A pair cannot be divided, so a slow link lends its time for as long as so many take."""
 FOR_SMALL_FLOWS = 0.125
 """Beside the reserve, large flows leave this part of it again, for small flows' long orders."""
+_MAY_SLIP_NS = SECOND
+"""An order's claim may end so much later by the time that a free start is asked for."""
 _SURE = 0.9
 _SLIGHT = 1e-7
 _LONG_LOANS = 0.25
@@ -81,20 +83,6 @@ def _most_of_all(own: float, reserve: float) -> float:
     return 1 - reserve - min(own / 2, FOR_SMALL_FLOWS * reserve)
 
 
-def most_for_standing(for_ns: float, reserve: float) -> float:
-    """The most that a standing order may book of an idle link for so long."""
-    return min(_cap(reserve, True) + (1 - reserve) * reserve * LENT_NS / for_ns, 1 - reserve)
-
-
-def least_deadline_ns(time_ns: float, reserve: float) -> float:
-    """With a nearer deadline, an order of so much link time would leave others too little."""
-    if time_ns < 0.9 * NEWCOMER_WAITS_NS:
-        return 0.0
-    unlent_ns = time_ns - (1 - reserve) * reserve * LENT_NS
-    slack_ns = 2 * ROUND_NS * (unlent_ns > 0)  # A booking ends so much before its deadline.
-    return max(time_ns / (1 - reserve), unlent_ns / (1 - reserve) ** 2 + slack_ns)
-
-
 def _nearest_start(wanted: Claim, within: Claim, full: list[tuple[int, int]]) -> int | None:
     """The nearest start from which a claim of that length would meet no time that is full."""
     starts, since, length_ns = [], within.starts, wanted.ends - wanted.starts
@@ -111,12 +99,12 @@ def _largest_of_kin(holding: Iterable[Demand]) -> list[Demand]:
 
 
 class Calendar:
-    def __init__(self, queue: Queue, bookings: Bookings, slices: Slices, reserve: float) -> None:
+    def __init__(
+        self, queue: Queue, bookings: Bookings, slices: Slices, meters: Meters, reserve: float
+    ) -> None:
         self._queue, self._bookings, self._reserve = queue, bookings, reserve
-        self._slices = slices
+        self._slices, self._meters = slices, meters
         self._time, self._qubits = slices.timelines["part"], slices.timelines["qubits"]
-        self._meters = defaultdict[tuple[str, int], Meter](Meter)
-        """For each owner that has limits, the link time that it has lately taken with no claim."""
 
     # The admitted orders' demands
 
@@ -281,46 +269,15 @@ class Calendar:
             (time, self._time, self._times(BOOKING_NS, now), share),
             (holds, self._qubits, self._holds(NEWCOMER_WAITS_NS, now), math.ceil(share * qubits)),
         ):
-            if not new.amount or new.starts >= new.ends:
+            if share >= 1 or not new.amount or new.starts >= new.ends:
                 continue
-            if new.amount > most:
+            if new.amount > most + _SLIGHT:
                 return over_limit("max_share")
             span, own_most = new._replace(ends=NEVER), most + _SLIGHT - new.amount
             full = timeline.full(claims, span, own_most, math.inf, new.ends - new.starts)
             if (first := next(full, None)) and first[0] < new.ends:
                 return over_limit("max_share", first[1] - now)
         return None
-
-    def in_debt(self, job: Job, share: float, now: int) -> Quote | None:
-        """The refusal, if the flow has lately taken more than its claims leave of its share."""
-        if share >= 1:
-            return None
-        soon = Claim(job.flow, 0, min(job.deadline, now + BOOKING_NS), now)
-        times = self._times(BOOKING_NS, now)
-        claimed = self._time.own_peak(times, soon)
-        backlog_ns = self._meters[job.owner].backlog_ns(share - claimed, now)
-        ends = [each.ends - now for each in times if each.flow == job.flow and each.ends > now]
-        ends += self._slices.ends_in_ns() * (claimed > 0)
-        wait_ns = min([backlog_ns - NEWCOMER_WAITS_NS, *ends])
-        return over_limit("max_share", wait_ns) if wait_ns > 0 else None
-
-    def charge(self, job: Job, cost_ns: float) -> None:
-        if job.terms.deadline_ns <= BOOKING_NS and (job.window or job.limits):
-            (job.window.meter if job.window else self._meters[job.owner]).owed_ns += cost_ns
-
-    def charge_head_start(self, job: Job, now: int) -> None:
-        """A long job that leaves early frees its claim. What it took from others stays owed."""
-        terms, jobs = job.terms, [*self._queue.by_job, *self._bookings.lines]
-        if terms.deadline_ns <= BOOKING_NS or job not in jobs:
-            return
-        ahead = terms.pairs * (job.deadline - now) / terms.deadline_ns - job.remaining
-        rate = self._bookings.rate_of(job)
-        if ahead <= 0 or not rate or all(other.flow == job.flow for other in jobs):
-            return
-        if job.window:
-            job.window.keep_claim(ahead / rate, job.deadline, now)
-        else:
-            self._meters[job.owner].owed_ns += ahead / rate
 
     # Windows
 
@@ -406,37 +363,58 @@ class Calendar:
         if new.qubits and self._holds_outside(new, self._last_start(new, now), now).starts == now:
             return None
         is_steady = job.terms.mode == "measure" or bool(job.terms.periods)
-        free = self.unclaimed(window, now, new.ends, is_steady=is_steady)
+        kept, backlog_ns = self._meters.in_window(job, window, self._slices.near, now)
+        free = self.unclaimed(window, now, new.ends, is_steady=is_steady) - kept
         if not demands.is_long(job.terms):
-            needs_ns = window.meter.backlog_ns(free, now) + plan.alone.time[0] / max(free, 1e-9)
-            return 0 if now + needs_ns <= job.deadline else None
-        free -= sum([each for at, each in window.spent.items() if at > now])
+            return 0 if backlog_ns + plan.alone.time[0] <= free * (job.deadline - now) else None
         early_ns = job.deadline - (ends := self._slices.end_of(window))
         if early_ns > 0 and not job.terms.periods and plan.alone.time[0] <= free * (ends - now):
             return early_ns
         return 0 if new.part <= free else None
 
     def judge_window(
-        self, new: Slice, limits: Limits | None, now: int
+        self, new: Slice, whole_ns: int, limits: Limits | None, now: int
     ) -> tuple[Quote | None, int | None]:
-        """The refusal, if any, and the nearest start on the wall clock that has room."""
-        lag_ns = self._slices.lag_ns
+        """The refusal, if any, and the nearest start on the wall clock that has room.
+
+        What is left of a window that has begun must fit, and from another start its whole length.
+        """
+        lag_ns, share = self._slices.lag_ns, limits.max_share if limits else 1.0
         claim = Claim(new.flow, new.part, new.ends + lag_ns, max(new.starts + lag_ns, now))
-        length_ns, share = claim.ends - claim.starts, limits.max_share if limits else 1.0
-        for reach_ns in 0, length_ns, 32 * length_ns, NEVER:
-            ends = min(claim.ends + reach_ns, now + MAX_AHEAD_MS * MS)
-            within = Claim(new.flow, 0, ends, max(claim.starts - reach_ns, now))
-            full = self._full(new, share, within, length_ns, now)
-            if (nearest := _nearest_start(claim, within, full)) is not None:
-                break
-        holds = claim._replace(amount=new.qubits)
-        quote = limits and self._beyond_limits(claim, holds, length_ns, limits, now)
-        if nearest == claim.starts and not quote:
-            return None, None
+        left_ns, holds = claim.ends - claim.starts, claim._replace(amount=new.qubits)
+        quote = limits and self._beyond_limits(claim, holds, left_ns, limits, now)
         if quote and quote.retry_after_ms is None:
             return quote, None
-        free_at = None if nearest is None else nearest - lag_ns
-        return over_limit("max_share") if quote else _NO_ROOM, free_at
+        full = self._full(new, share, claim, left_ns, now)
+        if not quote and _nearest_start(claim, claim, full) is not None:
+            return None, None
+        quote = over_limit("max_share") if quote else _NO_ROOM
+        if limits and whole_ns > limits.max_duration_ms * MS:
+            return quote, None
+        return quote, self._free_start(new, share, claim.starts, whole_ns, now)
+
+    def _free_start(
+        self, new: Slice, share: float, wanted: int, length_ns: int, now: int
+    ) -> int | None:
+        """Windows begin on whole milliseconds, so the search does too. Only orders do not."""
+        lag_ns = self._slices.lag_ns
+
+        def on_the_wall(starts: int, ends: int) -> tuple[int, int]:
+            return (starts - lag_ns) // MS * MS, -((lag_ns - ends) // MS) * MS
+
+        for reach_ns in length_ns, 32 * length_ns, NEVER:
+            ends = min(wanted + length_ns + reach_ns, now + MAX_AHEAD_MS * MS)
+            within = Claim(new.flow, 0, ends, max(wanted - reach_ns, now))
+            full = [
+                on_the_wall(since, until + _MAY_SLIP_NS * bool((until - lag_ns) % MS))
+                for since, until in self._full(new, share, within, length_ns, now)
+            ]
+            last, first = on_the_wall(ends, within.starts)
+            _, at = on_the_wall(wanted, wanted)
+            claim = Claim(new.flow, 0, at + length_ns, at)
+            if (found := _nearest_start(claim, Claim("", 0, last, first), full)) is not None:
+                return found
+        return None
 
     def _full(
         self, new: Slice, share: float, span: Claim, length_ns: int, now: int

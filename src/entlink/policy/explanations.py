@@ -1,39 +1,33 @@
-"""A refusal's true cause, when to try again, and nearby orders that would get in."""
+"""A refusal's true cause, and when the link will have room again."""
 
 import math
-from bisect import bisect
-from collections.abc import Callable, Iterator
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from entlink.model.delays import SOUND_SYNC_NS, Delay, Delays
-from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
-from entlink.model.physics import Calibration, werner_fidelity
-from entlink.model.time import MS, SECOND
+from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.physics import Calibration
+from entlink.model.time import MS
 from entlink.policy.booking_admission import is_booking
-from entlink.policy.calendar import LENT_NS, holds_too_many, least_deadline_ns, ration
 from entlink.policy.duration import NOTHING, quantile
 from entlink.policy.job import Job
 from entlink.policy.margins import BARE, EASY, MOST_CONFIDENT, NARROW, TIGHT
-from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, plan_for, rationed
+from entlink.policy.plans import Plan, plan_for
 from entlink.policy.schedule import Schedule
 
-Trial = Callable[[Job], float | None]
-"""A job's chance, if it would be admitted."""
-
 _NO_DELAYS = Delays()
-_RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_REASONS = {
+    Cause.PLACES: Reason.TOO_MANY_ORDERS,
+    Cause.RESERVE: Reason.OVER_SHARE,
+    Cause.SHARE: Reason.OVER_SHARE,
+}
 _BURST_NS = 5 * MS
 _MUCH = 0.3
 """The nodes can be the cause of a refusal if they take this part of the order's time."""
 _WORTH_REFINING = 0.01
 """A hopeless order's chance on ideal software is stated as it is, if it is below this."""
-_LATER, _STEPS = 1.25, (0, 3, 9)
-_FAR_LATER = 16
-"""A deadline that is this many times as far off is offered only as a last resort."""
-_SLOWEST_OFFERED = 0.25
-"""A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
 
 def alone(
@@ -81,14 +75,14 @@ def objection(link: Calibration, terms: Terms) -> Quote | None:
     return None if chance >= terms.confidence else Quote(chance, Reason.HOPELESS)
 
 
-def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
+def beyond_the_hardware(schedule: Schedule, job: Job) -> Quote | None:
     if (quote := objection(link := schedule.link, job.terms)) is None:
         return None
     if quote.chance > _WORTH_REFINING:
         quote = replace(quote, chance=min(_best_alone(schedule, job), quote.chance))
     if link is not schedule.calibrated:
         quote = for_good(objection(schedule.calibrated, job.terms), quote.chance)
-    return replace(quote, counter_offers=_final_offers(link, reserve, job))
+    return quote
 
 
 def _best_alone(schedule: Schedule, job: Job) -> float:
@@ -107,22 +101,16 @@ def for_good(if_calibrated: Quote | None, chance: float) -> Quote:
     return replace(quote, chance=chance)
 
 
-def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterOffer, ...]:
-    """If the present delays allow no offer, the offers are for when those have passed."""
-    offers = _idle_offers(link, reserve, job.terms, job.delays)
-    return offers or _idle_offers(link, reserve, job.terms, _NO_DELAYS)
+def passing_refusal(chance: float, cause: Cause) -> Quote:
+    """For a cause of which nobody knows how long it will last, such as slow nodes."""
+    retry_ms = RETRY_WHEN_NOISY_MS if cause is Cause.NOISY else RETRY_WHEN_SLOW_MS
+    return Quote(chance, _REASONS.get(cause, Reason.OVERLOADED), retry_ms, cause=cause)
 
 
 def refusal(
-    schedule: Schedule,
-    job: Job,
-    chance: float,
-    cause: Cause,
-    now: int,
-    trial: Trial | None,
-    rest_ns: int = 0,
-) -> Quote:
-    """The refusal has offers only with a `trial`. The flow gets nothing in for `rest_ns`."""
+    schedule: Schedule, job: Job, chance: float, cause: Cause, now: int, rest_ns: int = 0
+) -> tuple[Quote, float]:
+    """The refusal, and how soon the link will be clear. The flow gets nothing in for `rest_ns`."""
     queue, terms = schedule.queue, job.terms
     backlog_ns = quantile(*queue.ahead(len(queue.entries), now), 0.1)
     if standing := schedule.standing.bookings.values():
@@ -130,15 +118,8 @@ def refusal(
     holds = queue.holds(now + backlog_ns, len(queue.entries))
     held_ns = holds[-1][0] if holds else 0.0
     clear_ns = backlog_ns + held_ns
-    is_too_large = cause is Cause.RESERVE and not fits_an_idle_link(
-        schedule.link, schedule.reserve, terms, job.delays
-    )
     if cause is Cause.QUEUE:
         cause = _true_cause(schedule, job, held_ns > backlog_ns, now)
-    elif cause is Cause.RESERVE and schedule.rate < 1 and not is_too_large:
-        link, reserve = schedule.link, schedule.reserve
-        if not fits_an_idle_link(link, reserve, terms, job.delays, schedule.rate):
-            cause = schedule.slowed_by
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS):
         cause = _what_took_its_time(job, cause, clear_ns, now)
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
@@ -147,30 +128,14 @@ def refusal(
         clear_ns += max(schedule.bookings.behind_ns(now), 0)
     if cause in (Cause.PLACES, Cause.RESERVE) or (is_crowded_out and not queue.entries):
         clear_ns = max(clear_ns, schedule.soonest_end_ns(now))
-    retry_ms: float | None = max(math.ceil(max(clear_ns, rest_ns) / MS), 1.0)
+    retry_ms = max(math.ceil(max(clear_ns, rest_ns) / MS), 1.0)
     is_tested = cause is Cause.QUEUE and schedule.rate < 1 and clear_ns < MS
-    if is_tested or cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
-        retry_ms = _RETRY_WHEN_SLOW_MS
-    elif cause is Cause.NOISY:
-        retry_ms = RETRY_WHEN_NOISY_MS
-    elif cause is Cause.COLD:
+    if is_tested or cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY, Cause.NOISY):
+        return passing_refusal(chance, cause), clear_ns
+    if cause is Cause.COLD:
         # A memory that filled at once is stale after each whole cut-off.
         retry_ms = max(math.ceil(queue.warmth.cutoff_ns / MS), 1) * 2.5
-    offers: tuple[CounterOffer, ...] = ()
-    if is_too_large:
-        retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
-    elif trial and cause is not Cause.PLACES:
-        offers = _later(job, clear_ns, trial, cause is Cause.RESERVE or is_booking(terms))
-        if not offers and cause is Cause.RESERVE and terms.deadline_ns > LENT_NS:
-            offers = _on_loan(schedule, job, trial)
-        if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
-            offers = _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
-    reason = {
-        Cause.PLACES: Reason.TOO_MANY_ORDERS,
-        Cause.RESERVE: Reason.OVER_SHARE,
-        Cause.SHARE: Reason.OVER_SHARE,
-    }
-    return Quote(chance, reason.get(cause, Reason.OVERLOADED), retry_ms, offers, cause)
+    return Quote(chance, _REASONS.get(cause, Reason.OVERLOADED), retry_ms, cause=cause), clear_ns
 
 
 def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Cause:
@@ -231,153 +196,3 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
         return Cause.NOISY
     no_disk = delays._replace(sync=Delay(), saving=Delay(), opening=Delay())
     return slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
-
-
-def _later(job: Job, clear_ns: float, trial: Trial, may_share: bool) -> tuple[CounterOffer, ...]:
-    """Deadlines go up in steps, so that a busy link's offers can share a few plans.
-
-    An order that `may_share` the link need not wait until it is clear, so it gets the nearest step.
-    """
-    terms = job.terms
-
-    def offer(steps: int) -> tuple[CounterOffer, ...]:
-        later = replace(terms, deadline_ms=_rounded(terms.deadline_ms * _LATER**steps))
-        if later.deadline_ms > MAX_DEADLINE_MS:
-            return ()
-        chance = trial(job.like(later, job.submitted + terms.verdict_margin_ns))
-        return (CounterOffer(later, chance),) if chance else ()
-
-    clear, refused = max(math.ceil(math.log(1 + clear_ns / terms.deadline_ns, _LATER)), 1), 0
-    firsts = (1, clear) if may_share else (clear,)
-    for steps in sorted({first + more for first in firsts for more in _STEPS}):
-        if found := offer(steps):
-            nearer = range(refused + 1, steps if may_share else 0)
-            first = bisect(nearer, False, key=lambda each: bool(offer(each)))
-            return offer(nearer[first]) if first < len(nearer) else found
-        refused = steps
-    return ()
-
-
-def _on_loan(schedule: Schedule, job: Job, trial: Trial) -> tuple[CounterOffer, ...]:
-    """A part of the order that is over soon enough to borrow the reserve."""
-    terms, reserve = job.terms, schedule.reserve
-    part = 0.75 * reserve * (1 - reserve) * LENT_NS / schedule.plan(job, TIGHT).alone.time[0]
-    pairs = math.ceil(terms.pairs * min(part, 1))
-    sooner = replace(terms, pairs=pairs, deadline_ms=LENT_NS / MS)
-    chance = trial(job.like(sooner, job.submitted + terms.verdict_margin_ns))
-    return (CounterOffer(sooner, chance),) if chance else ()
-
-
-def _within_reserve(plan: Plan, reserve: float) -> Plan:
-    return rationed(plan, ration(plan.source.qubits, 0, reserve), 0) if plan.may_hoard else plan
-
-
-def fits_an_idle_link(
-    link: Calibration, reserve: float, terms: Terms, delays: Delays, rate: float = 1.0
-) -> float:
-    """The chance, if an idle link with an empty memory would admit the terms; otherwise 0."""
-    if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
-        return 0.0
-    plan = _within_reserve(plan_for(link, rate, terms, delays, BARE), reserve)
-    late_ns = MS + delays.peer_ns  # The order needs time to get here.
-    if not is_booking(terms):
-        is_small = plan.alone.time[0] < 0.9 * reserve * terms.deadline_ns
-        keep = reserve**2 if is_small else reserve
-        late_ns += int(keep * max(terms.deadline_ns - NEWCOMER_WAITS_NS, 0))
-    chance = alone(plan, terms, is_warm=False, late_ns=late_ns)
-    held = plan.most_held if plan.kept_ns > SECOND else 0
-    is_too_long = least_deadline_ns(plan.alone.time[0], reserve) > 0.99 * terms.deadline_ns
-    if is_too_long or (held and holds_too_many(link.qubits, held, 0, reserve)):
-        return 0.0
-    return chance if chance >= terms.confidence else 0.0
-
-
-@lru_cache(maxsize=256)
-def _idle_offers(
-    link: Calibration, reserve: float, terms: Terms, delays: Delays
-) -> tuple[CounterOffer, ...]:
-    """Each offer changes one term. If that will not do, one offer changes all that it must."""
-
-    def offers(terms: Terms) -> Iterator[CounterOffer]:
-        for family in _nearby(link, reserve, terms, delays):
-            for near in family:
-                if near != terms and (chance := fits_an_idle_link(link, reserve, near, delays)):
-                    yield CounterOffer(near, chance)
-                    break
-
-    nearest = possible(link, terms, delays)
-    for near, most in ((nearest, None), (replace(nearest, pairs=1, together=False), 1)):
-        if near != terms and (chance := fits_an_idle_link(link, reserve, near, delays)):
-            return (CounterOffer(near, chance),)
-        if found := tuple(offers(near))[:most]:
-            return found
-    return ()
-
-
-def possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
-    """The nearest terms whose pairs the link can make, hand over and hold."""
-    needs_ns = 20 * delays.hand_over_ns + link.herald_delay_ns + MS
-    needs_ns += int((terms.use_within_ms or 0) * MS)
-    fresh = link.fresh(_SLOWEST_OFFERED)
-    best = werner_fidelity(fresh, link.decay_ms, needs_ns * (terms.mode == "keep"))
-    pairs = (
-        min(terms.pairs, link.qubits) if terms.together and terms.mode == "keep" else terms.pairs
-    )
-    fidelity, confidence = min(terms.min_fidelity, _floor(best)), terms.confidence
-    confidence = confidence if confidence <= MOST_CONFIDENT else 0.99
-    return replace(terms, pairs=pairs, min_fidelity=fidelity, confidence=confidence)
-
-
-def _nearby(
-    link: Calibration, reserve: float, terms: Terms, delays: Delays
-) -> Iterator[Iterator[Terms]]:
-    """Families of similar terms, each sorted from the nearest to the furthest."""
-    plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
-    time, allowed_risk = _within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
-    needs_ns = quantile(*time, allowed_risk * 0.8)
-    needs_ns += max(needs_ns - SECOND, 0) * reserve / (1 - reserve) * (terms.mode == "keep")
-    needs_ns = max(needs_ns, least_deadline_ns(time[0], reserve) * 1.02)
-    needs_ms = (needs_ns + max(plan.opening_ns, terms.start_ns) + plan.closing_ns) / MS * 1.025 + 3
-    later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
-    if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:
-        yield later
-
-    within_ns = terms.deadline_ns * (1 if terms.deadline_ns < SECOND else 1 - reserve) * 0.98
-    made = (within_ns - terms.start_ns) * plan.source.rate_beside(0)
-    most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
-    if plan.kept_ns > SECOND:
-        most = min(most, int((1 - reserve) * link.qubits))
-    yield _fewer(link, reserve, terms, delays, most)
-    if terms.mode == "keep" and terms.together and terms.pairs > 1:
-        yield iter([replace(terms, together=False)])
-        age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
-        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, age_ns))
-        if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
-            yield iter([replace(terms, min_fidelity=fidelity)])
-    if needs_ms / terms.deadline_ms > _FAR_LATER and not (terms.together and terms.pairs > 1):
-        yield later
-
-
-def _fewer(
-    link: Calibration, reserve: float, terms: Terms, delays: Delays, most: int
-) -> Iterator[Terms]:
-    """The terms with at most so many pairs, from the first that fits. Each try costs a plan."""
-    fewer = [replace(terms, pairs=pairs) for pairs in counting_down(most)]
-    first = bisect(fewer, False, key=lambda t: fits_an_idle_link(link, reserve, t, delays) > 0)
-    return iter(fewer[first:])
-
-
-def counting_down(count: int) -> Iterator[int]:
-    while count >= 1:
-        yield count
-        count -= 1 + count // 6
-
-
-def _floor(fidelity: float) -> float:
-    return math.floor(fidelity * 1000) / 1000
-
-
-def _rounded(ms: float) -> float:
-    """Round up to two significant figures."""
-    unit = math.pow(10, math.floor(math.log10(max(ms, 0.001))) - 1)
-    return round(math.ceil(ms / unit) * unit, 3)

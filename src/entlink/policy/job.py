@@ -41,7 +41,7 @@ class Job(Struct, eq=False):
     is_suspended: bool = False
     """Whether the job only keeps its place, until the link is less noisy."""
     limits: Limits | None = None
-    """The operator's on the flow. They bind only a new job."""
+    """The operator's on the flow, when the job was admitted."""
     app_id: int = 0
     """It tells the flow's application from a namesake."""
     period: int = 0
@@ -92,6 +92,10 @@ class Job(Struct, eq=False):
     @property
     def due(self) -> int:
         return self.deadline - self.early_ns
+
+    @property
+    def max_share(self) -> float:
+        return self.limits.max_share if self.limits else 1.0
 
     @property
     def submitted(self) -> int:

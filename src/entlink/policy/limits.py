@@ -1,19 +1,26 @@
 """What may go into a policy, and what may come out of one."""
 
+import math
 from functools import lru_cache
 
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
+from entlink.model.meters import MeterReading
 from entlink.model.orders import MAX_DEADLINE_MS, Limits, Quote, Reason, Terms
 from entlink.model.physics import Calibration
 from entlink.policy import explanations, standing_admission
 from entlink.policy.demands import is_long
 from entlink.policy.job import Job
+from entlink.policy.margins import TIGHT
+from entlink.policy.meters import Charge
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
 
 LEAST_CHANCE = 0.01
 """Whatever its confidence, no order is admitted below this chance."""
+_LEEWAY = 1.01
+"""An order for just its share of the pairs takes a little more of the time."""
 
 
 def to_judge(terms: Terms) -> Terms:
@@ -25,10 +32,49 @@ def refusal(schedule: Schedule, job: Job, limits: Limits, now: int) -> Quote | N
     if explanations.impossible(schedule.link, terms := job.terms):
         return None
     new, lasts_ns = schedule.demand_of(job, now), max(terms.deadline_ns, terms.hold_ns)
-    new = new if is_long(terms) else new._replace(part=0)
-    if quote := schedule.calendar.beyond_limits(new, lasts_ns, limits, now):
+    new = new._replace(part=new.part / _LEEWAY if is_long(terms) else 0)
+    quote = schedule.calendar.beyond_limits(new, lasts_ns, limits, now)
+    if job.window or limits.max_share >= 1:
         return quote
-    return None if job.window else schedule.calendar.in_debt(job, limits.max_share, now)
+    in_windows = sum([each.part for each in schedule.slices.near if each.flow == job.flow])
+    charge = _charge_for(schedule, job, now)
+    quotes = quote, schedule.meters.refusal(job, charge.part / _LEEWAY, in_windows, now)
+    return max(filter(None, quotes), key=lambda q: q.retry_after_ms or math.inf, default=None)
+
+
+def charge(schedule: Schedule, name: str, job: Job, now: int) -> None:
+    """Charge an admitted order to its application's meter."""
+    schedule.meters.charge(name, job, _charge_for(schedule, job, now), now)
+
+
+def settle(schedule: Schedule, name: str, pairs: int, now: int) -> MeterReading | None:
+    """The order has ended with so many pairs. Returns the meter, if it is worth saving."""
+    flow, _ = schedule.meters.of_order[name]
+    jobs = *schedule.queue.by_job, *schedule.bookings.lines
+    return schedule.meters.settle(name, pairs, any(job.flow != flow for job in jobs), now)
+
+
+def _charge_for(schedule: Schedule, job: Job, now: int) -> Charge:
+    """Held qubits cost time, except where a hold is so long that their number is bounded."""
+    terms, window, since = job.terms, job.window, min(job.submitted, now)
+    until = since + max(terms.deadline_ns - job.early_ns, 1)
+    if terms.periods:
+        cost_ns = schedule.demand_of(job, now).part * terms.deadline_ns
+        return Charge(cost_ns, terms.pairs * terms.periods, since, until, window, is_loan=True)
+    plan, is_loan = schedule.plan(job, TIGHT), is_long(terms) and not job.group
+    time_ns, held_ns = plan.alone.time[0], plan.cost_ns - plan.alone.time[0]
+    if window:
+        of_qubits = window.part * schedule.link.qubits / max(window.qubits, 1)
+        cost_ns = max(time_ns, held_ns * of_qubits * (plan.kept_ns <= BRIEF_HOLD_NS))
+    elif is_loan:
+        cost_ns = max(time_ns, held_ns * (plan.kept_ns <= NEWCOMER_WAITS_NS))
+    else:
+        cost_ns = plan.cost_ns
+    free = window and schedule.calendar.unclaimed(window, now, job.deadline, is_steady=False)
+    rate = max(free or 0, window.part / 100) if window else 0.0
+    since = since if job.starts is None or is_loan else job.starts
+    kind = is_loan, plan.is_set, bool(job.group)
+    return Charge(cost_ns, terms.pairs, since, until, window, *kind, rate)
 
 
 def obstacle(

@@ -21,8 +21,9 @@ class FirstComeFirstServed(Schedule):
         if job.limits and (refusal := limits.refusal(self, job, job.limits, now)):
             return refusal
         if explanations.objection(self.link, job.terms):
-            judge = standing_admission if job.terms.periods else explanations
-            return judge.beyond_the_hardware(self, 0, job) or Quote(0.0)
+            if job.terms.periods:
+                return standing_admission.beyond_the_hardware(self, 0, job) or Quote(0.0)
+            return explanations.beyond_the_hardware(self, job) or Quote(0.0)
         if len(self.queue.entries) >= self.places:
             return Quote(0.0, Reason.TOO_MANY_ORDERS, 100.0, cause=Cause.PLACES)
         return Quote(0.0)
@@ -30,7 +31,6 @@ class FirstComeFirstServed(Schedule):
     def admit(self, job: Job, now: int) -> Quote:
         if (quote := self.quote(job, now)).reason is None:
             self.restore(job, now)
-            self.calendar.charge(job, self.plan(job, TIGHT).cost_ns)
         return quote
 
     def restore(self, job: Job, now: int) -> bool:

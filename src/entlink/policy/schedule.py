@@ -27,6 +27,7 @@ from entlink.policy.held import HeldQubits
 from entlink.policy.job import Job
 from entlink.policy.lobby import Lobby
 from entlink.policy.margins import TIGHT, kept_ns
+from entlink.policy.meters import Meters
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
 from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, least_patience_ns, plan_for, rationed
 from entlink.policy.queue import Queue
@@ -57,7 +58,7 @@ class Schedule(ABC):
     def __init__(self, link: Calibration, reserve: float) -> None:
         self.reserve = reserve
         self.held = HeldQubits(link.qubits)
-        self.slices = Slices()
+        self.slices, self.meters = Slices(), Meters()
         self._clock = 0
         self.begin(0, link, link, 0)
 
@@ -75,14 +76,18 @@ class Schedule(ABC):
         """The link as orders find it now."""
         self.standing, self.bookings = Standing(), Bookings()
         self.queue = Queue(self.standing, self.bookings, self.held, now)
-        self.calendar = Calendar(self.queue, self.bookings, self.slices, self.reserve)
+        self.calendar = Calendar(self.queue, self.bookings, self.slices, self.meters, self.reserve)
         self.lobby = Lobby()
-        self._counted_until = now  # the bookings have been credited with the gaps before this
+        self.counted_until = now  # the bookings have been credited with the gaps before this
         self.set_rate(1.0)
 
     @abstractmethod
     def quote(self, job: Job, now: int) -> Quote:
         """What `admit` would answer. This changes nothing."""
+
+    def try_out(self, job: Job, now: int) -> Quote:
+        """As `quote`, but a refusal need have only its plain cause, and no advice."""
+        return self.quote(job, now)
 
     @abstractmethod
     def admit(self, job: Job, now: int) -> Quote | None:
@@ -109,7 +114,7 @@ class Schedule(ABC):
         if not bookings.active or bookings.active + len(queue.entries) < 2:
             return NEVER
         gaps = 0 if queue.entries else self.standing.free
-        return bookings.review_at(queue.waste_ns(), gaps, self._counted_until)
+        return bookings.review_at(queue.waste_ns(), gaps, self.counted_until)
 
     def review(self, now: int) -> list[Job]:
         self.count_gap(now)
@@ -145,7 +150,7 @@ class Schedule(ABC):
         """The qubits that others hold for long. Later orders cannot shrink a job's ration."""
         if job.reservation and job.reservation.place is Place.HELD:
             return job.reservation.held
-        return self.calendar.held(job, NEWCOMER_WAITS_NS, SECOND, self._counted_until)
+        return self.calendar.held(job, NEWCOMER_WAITS_NS, SECOND, self.counted_until)
 
     def reserve_for(self, job: Job) -> float:
         return job.reservation.reserve_within(self.reserve) if job.reservation else self.reserve
@@ -167,9 +172,8 @@ class Schedule(ABC):
         else:
             place = TIGHT, 0, 0, 0
         percent = math.ceil(100 * self.reserve_for(job))
-        job.reservation = Reservation(
-            pack(job.delays), percent, *place, Place.HELD, part, job.window is not None
-        )
+        bounds = job.window is not None, job.max_share if job.max_share < 1 else None
+        job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part, *bounds)
 
     def room_for(self, job: Job, now: int) -> float:
         """The part of the link that the job may book. A standing job can keep what it has."""
@@ -256,8 +260,8 @@ class Schedule(ABC):
 
     def count_gap(self, now: int) -> None:
         """Credit the bookings with the gaps so far. Call before the first job in line changes."""
-        queue, bookings, since = self.queue, self.bookings, self._counted_until
-        self._counted_until = max(now, since)
+        queue, bookings, since = self.queue, self.bookings, self.counted_until
+        self.counted_until = max(now, since)
         if not bookings.lines or now <= since:
             return
         speed = self.speed(queue.holds(since), now - since) * self.standing.free
@@ -306,8 +310,6 @@ class Schedule(ABC):
 
     def remove(self, job: Job, now: int) -> None:
         self.count_gap(now)
-        if job.limits:
-            self.calendar.charge_head_start(job, now)
         if entry := self.queue.by_job.get(job):
             self.queue.remove(entry, now)
         elif job in self.bookings.lines:
@@ -431,7 +433,7 @@ class Schedule(ABC):
     def _book_lost_time(self, job: Job, now: int) -> None:
         """A booking that is catching up in unpromised time keeps that from later orders."""
         line, rate = self.bookings.lines[job], self.bookings.rate_of(job)
-        if line.booked * rate * 1.01 < line.need <= line.pace * 1.01 and not job.limits:
+        if line.booked * rate * 1.01 < line.need <= line.pace * 1.01 and job.max_share >= 1:
             part = min(line.need, line.pace) / rate
             if part - line.booked <= self.room_for(job, now):
                 line.booked = part

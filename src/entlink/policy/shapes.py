@@ -102,7 +102,7 @@ class Shapes:
         is_possible = plan and (earlier or chance >= terms.confidence)
         refusal = None
         if not is_possible:
-            refusal = explanations.beyond_the_hardware(schedule, schedule.reserve, job)
+            refusal = explanations.beyond_the_hardware(schedule, job)
         rounds = 1 + terms.pairs // schedule.link.qubits * (terms.mode == "keep")
         other_ns = min(terms.deadline_ns // _OF_DEADLINE // rounds, _MOST_LEEWAY_NS)
         hand_over_ns = overstay_ns = other_ns

@@ -21,7 +21,6 @@ from entlink.policy.denial import MEMORY_NS, Denial
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
-from entlink.policy.slow_steps import SlowRefusal
 
 _LASTING_NS = 4 * MEMORY_NS
 """Luck hardly moves what a flow asks of a full link over this long."""
@@ -83,7 +82,6 @@ class Flow(Struct, eq=False):
     denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
-    last_refusal: SlowRefusal | None = None
 
     def interval_ns(self, now: int) -> int:
         """About how long it may be until the flow's next order."""

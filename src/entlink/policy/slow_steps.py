@@ -1,7 +1,7 @@
-"""Refusals for the software's delays. They are dearest to explain just when the nodes are slow.
+"""A flow's last refusal, if its advice was dear. It stands for a while, with its offers.
 
-So a flow's last one stands for a while, with its offers. A short order whose opening and closing
-alone leave it too little chance then gets that refusal again, with no plan and no forecast.
+Refusals for the software's delays are dearest to explain just when the nodes are slow. So a short
+order whose opening and closing alone leave it too little chance gets the same again, with no plan.
 """
 
 import math
@@ -17,21 +17,24 @@ FOR_SLOW_STEPS = Cause.DELAY, Cause.CPU, Cause.DISK
 _STANDS_NS = 200 * MS
 
 
-class SlowRefusal:
-    __slots__ = ("_of_chance", "_terms", "quote", "until")
+class LastRefusal:
+    __slots__ = ("_of_chance", "_terms", "_until", "quote")
 
     def __init__(self, job: Job, quote: Quote, now: int) -> None:
-        self.quote, self.until = quote, now + _STANDS_NS
-        self._terms = job.terms
+        self.quote, self._until = quote, now + _STANDS_NS
+        self._terms = job.terms, job.limits, job.holds_in
         if_ready = _chance_if_ready(job, now)
         self._of_chance = quote.chance / if_ready if if_ready > quote.chance else 1.0
 
-    def has_offers_for(self, job: Job, now: int) -> bool:
-        return now < self.until and job.terms == self._terms
+    def stands_for(self, job: Job, now: int) -> bool:
+        return now < self._until and (job.terms, job.limits, job.holds_in) == self._terms
+
+    def is_like(self, quote: Quote) -> bool:
+        return quote.reason is self.quote.reason and quote.cause is self.quote.cause
 
     def repeat(self, job: Job, cause: Cause, now: int) -> Quote | None:
         """Refuse a short job that is too slow for this `cause`, whatever the link does."""
-        if not self.has_offers_for(job, now) or cause is not self.quote.cause:
+        if cause is not self.quote.cause:
             return None
         if (chance := _chance_if_ready(job, now)) >= job.terms.confidence:
             return None

@@ -8,9 +8,8 @@
 """
 
 import math
-from bisect import bisect
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -19,26 +18,23 @@ from msgspec.structs import replace
 
 from entlink.model.delays import Delays
 from entlink.model.orders import (
-    MAX_DEADLINE_MS,
     Cause,
     CounterOffer,
     Quote,
     Reason,
     Terms,
-    least_deadline_ms,
 )
 from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import demands, explanations, starts
-from entlink.policy.calendar import most_for_standing
 from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.job import Job
-from entlink.policy.margins import BARE, MOST_CONFIDENT, TIGHT
+from entlink.policy.margins import MOST_CONFIDENT, TIGHT
 from entlink.policy.periods import best_share, cost_of_windows, most_for, promise, rhythm_for
-from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan, plan_for
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import Flow, has_place
@@ -46,12 +42,11 @@ from entlink.policy.squeezes import passing, squeezing
 from entlink.policy.standing import Booking, Trial
 
 PLACES = 128
-_TRIED_AT_ONCE = 8
+TRIED_AT_ONCE = 8
 """An admission works every standing order out again. With more than these, it uses `Job.steps`."""
 _WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
 _CLOCKS_APART = 0.008
 """An order ends this part of its length before its deadline, which a take-over can shorten."""
-_LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
 _AMPLE_START_MS = 300
 _RETRY_MS = 250.0
 _RISKS = 1, 0.5, 0.25, 0.12, 0.05, 0.02, 0
@@ -70,11 +65,9 @@ class StandingRuling(NamedTuple):
 
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
     """The refusal, if no state of the link's queue could change it."""
-    if (quote := objection(link := schedule.link, reserve, job.terms)) is None:
+    if (quote := objection(schedule.link, reserve, job.terms)) is None:
         return None
-    quote = explanations.for_good(objection(schedule.calibrated, reserve, job.terms), quote.chance)
-    job.search = _search(link, 1.0, job.terms, job.delays, 1 - reserve)
-    return quote
+    return explanations.for_good(objection(schedule.calibrated, reserve, job.terms), quote.chance)
 
 
 def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
@@ -99,7 +92,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     trial = job.trial
     if not (isinstance(trial, Trial) and trial.holds_for(standing, new)):
         trial = job.trial = Trial(standing, new)
-        if len(trial.others) > _TRIED_AT_ONCE:
+        if len(trial.others) > TRIED_AT_ONCE:
             job.steps = trial.steps
             return StandingRuling(too_busy(int(_RETRY_MS * MS)))
     deque(trial.steps, 0)
@@ -202,22 +195,9 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
 
 
 def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
-    """Only the room that bookings leave is sure enough for an offer."""
-    terms, retry_ms = job.terms, _RETRY_MS
-    for_ns = terms.period_ns * (terms.periods or 0) + NEWCOMER_WAITS_NS
+    retry_ms = _RETRY_MS
     if is_over_share := cause in (Cause.RESERVE, Cause.SHARE):
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
-    if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
-        parts = [n / 64 for n in range(math.floor(schedule.room_for(job, now) * 64), 0, -1)]
-
-        def has_time(part: float) -> bool:
-            return schedule.calendar.has_time(demands.Demand(job, part, now + for_ns), now)
-
-        most = [*parts, 0.0][bisect(parts, False, key=has_time)]
-        job.search = _search(schedule.link, schedule.rate, terms, job.delays, most)
-    most = most_for_standing(for_ns, schedule.reserve)
-    if cause is Cause.RESERVE and not _share(schedule.calibrated, 1.0, terms, job.delays, most):
-        return StandingRuling(Quote(share, Reason.OVER_SHARE, cause=cause))
     reason = Reason.OVER_SHARE if is_over_share else Reason.OVERLOADED
     return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), cause=cause))
 
@@ -239,44 +219,3 @@ def _share(link: Calibration, rate: float, terms: Terms, delays: Delays, most: f
     rhythm = rhythm_for(link, rate, terms, delays, most)
     share = promise(rhythm.risk, terms)
     return share if share >= terms.confidence and rhythm.part <= most else 0.0
-
-
-def _search(
-    link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
-) -> Iterator[CounterOffer | None]:
-    """Try a longer period, fewer pairs, and then a brief hold. Each failed try yields None."""
-
-    def first(family: Iterator[Terms]) -> Generator[CounterOffer | None, None, bool]:
-        for near in family:
-            mean_ns = plan_for(link, rate, near, delays, BARE).alone.time[0]
-            is_near = mean_ns < most * near.period_ns and not near.objection
-            if is_near and (share := _share(link, rate, near, delays, most)):
-                yield CounterOffer(near, share)
-                return True
-            yield None
-        return False
-
-    possible = explanations.possible(link, terms, delays)
-    if explanations.impossible(link, possible):
-        return
-    if possible != terms and (yield from first(iter([possible]))):
-        return
-    has_slower = yield from first(_slower(possible, factor) for factor in _LONGER)
-    fewer = [replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1)]
-    if (yield from first(iter(fewer))) or has_slower:
-        return
-    if (yield from first(_slower(near, factor) for near in fewer for factor in _LONGER[-4:])):
-        return
-    brief = replace(possible, hold_ms=max(BRIEF_HOLD_NS / MS, terms.use_within_ms or 0))
-    if brief.hold_ms < terms.hold_ms and not (yield from first(iter([brief]))):
-        yield from _search(link, rate, brief, delays, most)
-
-
-def _slower(terms: Terms, factor: float) -> Terms:
-    """The terms with a longer period, and about the same length in all."""
-    assert terms.period_ms and terms.periods
-    spare_ms = terms.deadline_ms - least_deadline_ms(terms.period_ms, terms.periods)
-    period_ms, periods = terms.period_ms * factor, max(int(terms.periods / factor), 1)
-    periods -= periods > 1 and least_deadline_ms(period_ms, periods) > MAX_DEADLINE_MS
-    deadline_ms = min(least_deadline_ms(period_ms, periods) + spare_ms, MAX_DEADLINE_MS)
-    return replace(terms, period_ms=period_ms, periods=periods, deadline_ms=deadline_ms)

@@ -6,11 +6,10 @@ while they would be over in time anyway, so a window that is not used costs them
 """
 
 from bisect import bisect
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from operator import attrgetter
 from typing import Literal
 
-from entlink.model.allowance import Meter
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.timeline import Claim, Timeline
 
@@ -30,18 +29,9 @@ class Slice:
     ends: int
     part: float
     qubits: float
-    meter: Meter = field(default_factory=Meter)
     tightest_ns: int = _AHEAD_NS
     tight_until: int = 0
     """It has had an order with a deadline of `tightest_ns`, and expects more until then."""
-    spent: dict[int, float] = field(default_factory=dict)
-    """By their ends, the parts that a limited flow's long orders have used ahead of time."""
-
-    def keep_claim(self, time_ns: float, ends: int, now: int) -> None:
-        """Ends are rounded down by up to an eighth of the time left, so that few are kept."""
-        coarse = max((ends - now).bit_length() - 4, 0)
-        self.spent, at = {k: v for k, v in self.spent.items() if k > now}, ends >> coarse << coarse
-        self.spent[at] = self.spent.get(at, 0) + time_ns / (ends - now)
 
 
 class Slices:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from entlink.model.limits import MAX_REPLACED_HOLDERS
+from entlink.model.meters import MeterReading
 from entlink.model.milestones import Reach
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
@@ -340,6 +341,13 @@ class Found(Struct, frozen=True, array_like=True, tag=15):
     evidence: Evidence
 
 
+class Metered(Struct, frozen=True, array_like=True, tag=97):
+    """What a limited application owes. Of two for one flow, the higher number is the later."""
+
+    number: int
+    reading: MeterReading
+
+
 class Committed(Struct, frozen=True, array_like=True, tag=5):
     name: str
     commit: Commit
@@ -528,9 +536,8 @@ class Milestone(Struct, frozen=True, array_like=True, tag=124):
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
 TicketFact = TicketBook | BookAddressed | BooksClosed | Doubts
-Fact = (
-    OrderOpened | OrderArchived | Epoch | Found | Change | TicketFact | WindowsChanged | Milestone
-)
+_OfTheLink = Epoch | Found | Metered | WindowsChanged | Milestone
+Fact = OrderOpened | OrderArchived | Change | TicketFact | _OfTheLink
 
 
 class Uncopied(Struct, frozen=True, array_like=True):
@@ -603,3 +610,4 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The first lineage of each history that it has merged, which outlasts `ancestry`."""
     found: Found | None = None
     reach: Reach = {}
+    meters: tuple[Metered, ...] = ()

@@ -52,6 +52,7 @@ from entlink.wire.records import (
     Forgotten,
     Found,
     Marks,
+    Metered,
     Milestone,
     Noted,
     OrderArchived,
@@ -103,6 +104,8 @@ class Book(metaclass=Slotted):
         self.noisy: Epoch | None = None
         """The latest epoch, if it has a fidelity loss."""
         self.found: Found | None = None
+        self.meters: dict[str, Metered] = {}
+        """By flow. Those that are paid go when another comes."""
         self.lacking, self.unread_links = ledger.lacking, ledger.unread_links
         self.lacks = Lacks()
         self.removed = Removed()
@@ -138,7 +141,8 @@ class Book(metaclass=Slotted):
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         forgotten = min(forgotten, self.lacks.opened_after)
         past = self.lineage, self._ancestry, self.noisy, self._origins
-        return Marks(self.epoch, self.filed_through, forgotten, *past, self.found, self.reach)
+        known = self.found, self.reach, tuple(self.meters.values())
+        return Marks(self.epoch, self.filed_through, forgotten, *past, *known)
 
     @property
     def strays(self) -> tuple[StrayVerdict, ...]:
@@ -290,6 +294,10 @@ class Book(metaclass=Slotted):
             case Found(number):
                 if self.found is None or number >= self.found.number:
                     self.found = entry
+            case Metered(number, reading):
+                if (last := self.meters.get(reading.flow)) is None or number > last.number:
+                    owing = (each for each in self.meters.values() if each.reading.paid_by > number)
+                    self.meters = {each.reading.flow: each for each in (*owing, entry)}
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 self.shelf.close_through(number - 1)
@@ -303,8 +311,8 @@ class Book(metaclass=Slotted):
                         is_planned = entry.is_planned and not rules.may_be_old(record)
                         record.both_ends_restarted, record.were_stops_planned = True, is_planned
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
-                if entry.found:
-                    self.apply(entry.found)
+                for known in filter(None, (entry.found, *entry.meters)):
+                    self.apply(known)
                 self.reach = joined(self.reach, entry.reach)
                 self._origins = tuple(sorted({*self._origins, *entry.origins}))[:_MAX_ANCESTRY]
                 mine = self._ancestry

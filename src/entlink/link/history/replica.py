@@ -45,6 +45,7 @@ from entlink.wire.records import (
     Found,
     Granted,
     Marks,
+    Metered,
     Milestone,
     Noted,
     Notes,
@@ -65,7 +66,7 @@ class ReplicaState(Enum):
 DOWN, CATCHING_UP, SERVING = ReplicaState
 LATER, TWICE = Pace.LATER, Pace.TWICE
 
-_UNWATCHED = frozenset((Accepted, OrderArchived, Found))
+_UNWATCHED = frozenset((Accepted, OrderArchived, Found, Metered))
 """Nobody needs to know when facts of these kinds are safe."""
 _FOLDED = frozenset((Accepted, Acked, Decided))
 _BRISK_SYNC_NS = 2 * MS

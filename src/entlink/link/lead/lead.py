@@ -100,6 +100,8 @@ class Lead(metaclass=Slotted):
         if is_open and (record.grant or not record.ended):  # An abandoned order may be both.
             self._run(order, now)
         if record.ended or not is_open:
+            if self._policy.meters.of_order:
+                self._reservations.metering.settle(order, record.committed, now)
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
                 self._reservations.remove(order, now)
                 self._streams.drop(order, now)

@@ -13,13 +13,14 @@ from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.guard import DEFECT, Guard
+from entlink.link.lead.metering import Metering
 from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.timing import Timings
 from entlink.link.lead.track_record import TrackRecord
 from entlink.link.lead.windows import LeadWindows
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
-from entlink.model.orders import Reason
+from entlink.model.orders import Limits, Reason
 from entlink.model.reservation import Place, Reservation
 from entlink.model.slot import Slot
 from entlink.model.time import MS, NEVER, SECOND
@@ -53,6 +54,7 @@ class Reservations:
         self.windows = LeadWindows(
             end, epochs, self.policy, self.guard, self.are_restored, self.lapse_vacated
         )
+        self.metering = Metering(end, self.policy, self.guard)
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -98,6 +100,8 @@ class Reservations:
     def admitted(self, order: LinkOrder, job: Job, link_now: int, now: int) -> None:
         assert order.record.reservation == job.reservation is not None
         self.jobs[order.name] = job
+        if job.limits or job.window:
+            self.metering.charge(order, job, now)
         if job.delays.opening.usual_ns and (entry := self.policy.queue.by_job.get(job)):
             self.short_orders.admitted(order.name, entry, link_now, self.policy.queue.lone_ns())
         if order.stored and not order.record.grant:
@@ -212,6 +216,8 @@ class Reservations:
             if order.name in self.short_orders.trials:
                 self.short_orders.left(order.name, last, was_answered, link_now, now)
             self.guard.run(order.name, now, self.policy.remove, job, link_now)
+            if self.policy.meters.of_order and not (job.remaining or order.standing):
+                self.metering.settle(order, job.terms.pairs, now)
             self._watch_the_lines(now)
             self._left(now)
             self._let_go_soon(now)
@@ -255,6 +261,7 @@ class Reservations:
         if not self._epochs.is_equipped():
             return
         self._is_restored = self.need_review = True
+        self.metering.begin_epoch(now)
         measured: list[tuple[LinkOrder, Job]] = []
         for order in sorted(filter(_needs_pairs, end.book.open.values()), key=_opened):
             if (place := _reservation(order).place) is Place.VACATED and order.stored:
@@ -278,6 +285,7 @@ class Reservations:
         terms = limits.to_judge(ticket.terms)
         asked = order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays
         job = Job(*asked, is_suspended=is_suspended, reservation=reservation, app_id=ticket.app_id)
+        job.limits = Limits(reservation.max_share) if reservation.max_share else None
         if order.standing:
             job = replace(job, starts=record.starts, share=record.chance)
         else:
@@ -293,6 +301,7 @@ class Reservations:
             self.guard.run(order.name, now, self.windows.use, ticket, job, now)
         if not self._put_back(order, job, now):
             return None
+        self.metering.restored(order, job, now)
         if has_lapsed:
             self.lapse_vacated()
         self._follow(order, job, now)

@@ -127,11 +127,11 @@ class LeadWindows:
         new = _slice(window, link := self._policy.calibrated)
         if reason := _dead_end(link, new.part, new.qubits, 0):
             return WindowRefused(wish.number, refusal(reason))
-        judge = self._policy.calendar.judge_window
-        ruling = self._guard.run(window.name, now, judge, new, wish.limits, link_now)
+        judge, whole_ns = self._policy.calendar.judge_window, (window.end_ms - window.start_ms) * MS
+        ruling = self._guard.run(window.name, now, judge, new, whole_ns, wish.limits, link_now)
         quote, free_at = (UNPLANNABLE, None) if ruling is DEFECT else ruling
         if quote:
-            return WindowRefused(wish.number, quote, free_at and -(-free_at // MS))
+            return WindowRefused(wish.number, quote, free_at and free_at // MS)
         if (dropped := self._make_room(window, min(wall_ms, link_now // MS))) is None:
             full = replace(refusal(Reason.TOO_MANY_ORDERS), cause=Cause.PLACES)
             return WindowRefused(wish.number, full)

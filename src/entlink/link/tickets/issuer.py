@@ -16,6 +16,7 @@ from entlink.model.tickets import (
     BOOK_TICKETS,
     MAX_NUMBER,
     TICKET_PAIRS,
+    lanes_of_asker,
     may_use_ticket,
     split_ticket,
 )
@@ -64,6 +65,13 @@ class Issuer:
         self._by_flow: Counter[str] = Counter()
 
     def covers(self, ticket: Ticket) -> bool:
+        """A quote is for an order that its client would place, with an ID that it makes up."""
+        if lanes := lanes_of_asker(ticket.name):
+            books = (each.book for each in self._by_number.values() if each.is_safe)
+            is_single = ticket.terms.round is None
+            return is_single and any(
+                b.lane.startswith(lanes) and b.fits(ticket.terms) for b in books
+            )
         return self._book_for(ticket, *split_ticket(ticket.name)) is not None
 
     def use(self, request: Request, count: int, now: int) -> tuple[int, int, bytes] | None:

@@ -9,7 +9,7 @@ from entlink.model.names import MADE_UP, order_name
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
-from entlink.model.tickets import parse_ticket
+from entlink.model.tickets import parse_ticket, quote_id
 from entlink.model.time import US
 from entlink.node.api.repeats import answer_repeat, refuse_id
 from entlink.node.clients import Clients
@@ -167,9 +167,8 @@ class Ordering:
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
             return
         self._quotes += 1
-        name = order_name(
-            self._clients.config.name, connection.app, f"?{self._quotes}"
-        )  # not a valid ID
+        id = quote_id(connection.client, self._quotes)
+        name = order_name(self._clients.config.name, connection.app, id)
         ticket = self._ticket(name, connection, request, "", ())
         quote = troubles.objection(link.end, ticket.terms, now)
         if quote := quote or link.end.ration.objection(ticket, now):

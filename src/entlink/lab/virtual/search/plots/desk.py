@@ -33,6 +33,7 @@ class Booked:
     step: Reserve
     from_s: float
     until_s: float
+    granted_s: float
 
 
 class Desk:
@@ -86,7 +87,8 @@ class Desk:
         if not isinstance(answer := answers[0], wire.Windows):
             return _NO_ANSWER, None
         if not answer.refusal:
-            self.windows[step.id] = Booked(step, max(from_s, self.cluster.now_s), until_s)
+            now_s = self.cluster.now_s
+            self.windows[step.id] = Booked(step, max(from_s, now_s), until_s, now_s)
         free_ms = answer.free_start_ms
         return answer.refusal, free_ms and (free_ms - secretary.wall_ms(0) + 0.5) / 1000
 

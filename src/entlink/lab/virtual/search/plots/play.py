@@ -85,7 +85,7 @@ class Play:
             yield from self._judge_finality(step, answer)
         if answer.limit and use.is_far_within_limits(desk, step):
             yield _failure("locked_out", step, answer)
-        if self._is_judged(answer) and not answer.limit:
+        if self._is_judged(answer) and not self._may_be_at_limit(step, answer):
             if self._fits_its_window(step, earlier, placed_s):
                 yield _failure("window_refuses", step, answer)
             if step.app in NEWCOMERS and self._fits_the_reserve(step, earlier):
@@ -99,6 +99,12 @@ class Play:
             return False
         is_for_a_pause = self._was_paused and refusal.cause in _OF_DELAYS
         return refusal.reason in _OF_ADMISSION and not is_for_a_pause
+
+    def _may_be_at_limit(self, step: Place, refusal: Quote) -> bool:
+        """A window is within its application's share, but other orders may have used that up."""
+        own = (each.step for each in self._desk.admitted if each.step.app == step.app)
+        has_others = any(each.window != step.window for each in own)
+        return refusal.limit == "max_duration" or (bool(refusal.limit) and has_others)
 
     def _fits_its_window(self, step: Place, earlier: int, placed_s: float) -> bool:
         desk, terms, now_s = self._desk, step.terms, self._cluster.now_s
@@ -149,12 +155,15 @@ class Play:
         for offer in answer.counter_offers:
             self.tally["advice: counter-offers"] += 1
             again = desk.quote(step.app, offer.terms, step.window)
+            self.tally["advice: counter-offers that must wait"] += bool(again.reason)
             is_due = retry_ms is not None or self._is_idle()
             if _is_final(again) or (is_due and self._is_judged(again)):
                 yield _failure("false_offer", replace(step, terms=offer.terms), again, step.terms)
         if answer.counter_offers:
             desk.place(replace(step, terms=answer.counter_offers[0].terms))
-        elif answer.limit and retry_ms is not None and retry_ms < _LONGEST_RETRY_MS:
+        elif answer.limit and retry_ms and retry_ms < _LONGEST_RETRY_MS and not step.window:
+            if self._idle.quote(step.terms, desk.limits_of(step.app)).reason:
+                return  # It waits for shorter delays, which may never come.
             self.tally["advice: times to retry"] += 1
             self._cluster.run(retry_ms / 1000)
             if (again := desk.place(step)).limit:

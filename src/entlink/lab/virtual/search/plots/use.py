@@ -34,6 +34,8 @@ def limits_passed(desk: Desk) -> Iterator[Failure]:
             for order in orders:
                 if _length_ms(order.step.terms) > limits.max_duration_ms:
                     yield Failure("limit_passed: duration", f"{order.step} under {limits}")
+            earlier = {id for id, each in desk.windows.items() if each.granted_s < since_s}
+            orders = [order for order in orders if order.step.window not in earlier]
             if limits.max_share < 1:
                 yield from _too_much_time(desk, orders, made, limits.max_share)
                 yield from _too_many_qubits(desk, orders, limits.max_share)
@@ -61,21 +63,24 @@ def is_far_within_limits(desk: Desk, step: Place) -> bool:
         return False
     if share >= 1:
         return True
-    if any(w.step.app == app and w.step.id != step.window for w in desk.windows.values()):
+    windows = [each.step for each in desk.windows.values() if each.step.app == app]
+    parts = (max(each.pairs_per_s / desk.rate, each.qubits / desk.link.qubits) for each in windows)
+    if sum(parts) > share / 2:
         return False
     for order in (each for each in desk.admitted if each.step.app == app):
         if now_s < order.ends_s and not (_is_over(order) and order.step.terms.hold_ms < 100):
             return False
         if [each for since_s, each in history if since_s <= order.at_s][-1].max_share < 1:
             owed_s = max(owed_s - share / 2 * (order.at_s - at_s), 0)
-            owed_s += 2 * _use(desk, order, made).time_s + _OVERHEAD_S * len(order.orders)
+            owed_s += 4 * _use(desk, order, made).time_s + _OVERHEAD_S * len(order.orders)
             at_s = order.at_s
     if owed_s > share / 2 * (now_s - at_s) or step.is_group:
         return False
     if terms.hold_ms > 100 and terms.pairs > share * desk.link.qubits:
         return False
     pairs = terms.pairs * (terms.periods or 1)
-    return 4 * _time_s(desk, terms, pairs) < share * terms.deadline_ms / 1000
+    slower = 1 + math.log(terms.pairs) * terms.together  # Each qubit that waits stops emitting.
+    return 4 * slower * _time_s(desk, terms, pairs) < share * terms.deadline_ms / 1000
 
 
 def _too_much_time(
