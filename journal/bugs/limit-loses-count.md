@@ -12,6 +12,6 @@ and for what it had used before the limit was set.
 A reading that is worth saving goes to both disks, and an order's reservation has the share that it was admitted under.
 
 **Cost.** A limited application that finishes long orders early on an idle link now waits for its share. Up to one more fact a second for each application that is at its limit,
-and one byte in each reservation.
+one byte in each reservation, and 38 bytecodes for each order.
 
 **Test.** tests/virtual/test_meters.py.

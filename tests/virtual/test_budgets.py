@@ -10,12 +10,12 @@ import pytest
 from benchmarks.order_cost import each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (30_700, 3_700, 22, 27.5, 2.1),
-    "one by one": (33_350, 4_550, 25, 31.5, 2.1),
-    "single": (29_500, 2_300, 20.5, 26, 2.1),
-    "own ID": (33_050, 3_750, 24.5, 28, 4.1),
-    "measured": (62_850, 8_750, 40.5, 36.5, 8.5),
-    "refused": (4_830, 100, 2, 2, 0),
+    "set": (30_740, 3_700, 22, 27.5, 2.1),
+    "one by one": (33_390, 4_550, 25, 31.5, 2.1),
+    "single": (29_540, 2_300, 20.5, 26, 2.1),
+    "own ID": (33_090, 3_750, 24.5, 28, 4.1),
+    "measured": (62_890, 8_750, 40.5, 36.5, 8.5),
+    "refused": (5_000, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
 

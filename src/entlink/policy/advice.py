@@ -1,8 +1,8 @@
 """What a refusal advises: whether to try again, and which other terms to try.
 
 All of it comes from the rule that admits, `Schedule.try_out`. A refusal is for good just if an idle
-link with calm nodes would refuse too. An offer is admitted by the link as it is, or if no such offer
-is found for terms that could never get in, by an idle one.
+link with calm nodes would refuse too. An offer is one that the link admits as it is. If there is
+none for terms that could never get in, it is one that an idle link admits.
 """
 
 from collections.abc import Callable, Iterator
@@ -43,10 +43,10 @@ class _IdleLink(NamedTuple):
     link: Calibration
     reserve: float
     limits: Limits | None
-    window: tuple[int, float, float] | None = None
+    window: tuple[int, float, float] | None
     """The time that is left of the window which the order names, its part and its qubits."""
+    delays: Delays
     rate: float = 1.0
-    delays: Delays = _NO_DELAYS
 
     def chance(self, terms: Terms) -> float:
         quote = _answer(self, terms, MS + self.delays.peer_ns + terms.deadline_ns // _SPARE)
@@ -114,17 +114,20 @@ class Advice:
         """The refusal with its advice. The link's present work is over in `clear_ns`."""
         if job.steps or quote.counter_offers:
             return quote
-        quote = self._with_finality(job, quote)
+        if quote.cause:  # The hardware's own refusals have none, and are judged with no delays.
+            quote = self._with_finality(job, quote)
         if quote.limit or quote.cause is Cause.PLACES:
             return quote
         is_of_the_terms = quote.retry_after_ms is None or quote.reason is Reason.LINK_NOISY
         if job.terms.periods:
             job.search = self._standing_search(job, quote, is_of_the_terms, now)
             return quote
+        if is_of_the_terms and self._is_like_an_idle_link(job, now):
+            return replace(quote, counter_offers=self._if_idle(job))
         if (last := self._last_like(job, now)) and last.is_like(quote):
             return replace(quote, counter_offers=last.quote.counter_offers)
         if is_of_the_terms:
-            found = self._instead(job, may_search(), now)
+            found = self._instead(job, may_search, now)
         elif may_search():
             found = self._meanwhile(job, quote, clear_ns, now)
         else:
@@ -141,12 +144,11 @@ class Advice:
         return last if last and last.stands_for(job, now) else None
 
     def _with_finality(self, job: Job, quote: Quote) -> Quote:
-        """The hardware's own refusals were judged with no delays, and so stay as they are."""
         terms, is_final = job.terms, quote.retry_after_ms is None
         is_brief = max(terms.deadline_ns, terms.hold_ns) < NEWCOMER_WAITS_NS * 0.9
-        if quote.cause is None or (is_brief and not (is_final or job.limits or terms.periods)):
+        if is_brief and not (is_final or job.limits or terms.periods):
             return quote
-        ideal = self._idle(job)._replace(link=self._schedule.calibrated, delays=_calm(job.delays))
+        ideal = self._idle(job, _calm(job.delays))._replace(link=self._schedule.calibrated)
         if final := _for_good(ideal, terms):
             return replace(final, chance=min(quote.chance, final.chance))
         if is_final:
@@ -157,7 +159,7 @@ class Advice:
 
     def _hindrance(self, job: Job) -> Cause | None:
         """What keeps the job from leaving the reserve, if it would not on an idle link either."""
-        schedule, idle = self._schedule, self._idle(job)._replace(delays=_calm(job.delays))
+        schedule, idle = self._schedule, self._idle(job, _calm(job.delays))
         dim = idle._replace(rate=schedule.rate)
         for each, cause in (
             (idle, Cause.NOISY),
@@ -177,20 +179,30 @@ class Advice:
             time_ns = schedule.plan(job, TIGHT).alone.time[0]
             found = offers.on_loan(terms, time_ns, schedule.reserve, trial)
         if not found and quote.cause is Cause.DELAY:  # These delays may be the usual ones.
-            near = _idle_offers(self._idle(job)._replace(delays=job.delays), terms)
+            near = _idle_offers(self._idle(job, job.delays), terms)
             found = sum((offers.tried(each.terms, trial) for each in near), found)
         return found
 
-    def _instead(self, job: Job, may_search: bool, now: int) -> Offers:
-        """Offers for terms that could never get in. The last resort is for when delays pass."""
-        idle, trial = self._idle(job), partial(self._chance_now, job, now)
-        near = _idle_offers(idle._replace(delays=job.delays), job.terms)
-        if not (near and may_search):
-            return near or _idle_offers(idle, job.terms)
+    def _instead(self, job: Job, may_search: Callable[[], bool], now: int) -> Offers:
+        """Offers for terms that could never get in."""
+        near, trial = self._if_idle(job), partial(self._chance_now, job, now)
+        if not (near and may_search()):
+            return near
         if found := sum((offers.tried(each.terms, trial) for each in near), Offers()):
             return found
         _, clear_ns = explanations.refusal(self._schedule, job, 0, Cause.SHARE, now)
         return offers.later(near[0].terms, clear_ns, trial, True) or near
+
+    def _if_idle(self, job: Job) -> Offers:
+        """If the present delays allow no offer, the offers are for when those have passed."""
+        found = _idle_offers(self._idle(job, job.delays), job.terms)
+        return found or _idle_offers(self._idle(job, _NO_DELAYS), job.terms)
+
+    def _is_like_an_idle_link(self, job: Job, now: int) -> bool:
+        schedule = self._schedule
+        is_bound = job.limits or schedule.slices.all or schedule.bookings.lines or schedule.rate < 1
+        is_held = schedule.held.by_half and schedule.queue.holds(now)
+        return schedule.is_idle and not (is_bound or is_held)
 
     def _standing_search(
         self, job: Job, quote: Quote, is_of_the_terms: bool, now: int
@@ -200,7 +212,7 @@ class Advice:
         if not is_of_the_terms and (standing or quote.cause in (Cause.QUEUE, Cause.QUBITS)):
             return None
         link, terms, delays, rate = schedule.link, job.terms, job.delays, schedule.rate
-        room, idle = schedule.room_for(job, now), self._idle(job)._replace(delays=delays)
+        room, idle = schedule.room_for(job, now), self._idle(job, delays)
 
         def search() -> Iterator[CounterOffer | None]:
             trial = partial(self._chance_now, job, now)
@@ -224,12 +236,11 @@ class Advice:
         quote = schedule.try_out(near, now)
         return 0.0 if quote.reason else quote.chance
 
-    def _idle(self, job: Job) -> _IdleLink:
-        schedule, terms = self._schedule, job.terms
-        idle = _IdleLink(type(schedule), schedule.link, schedule.reserve, job.limits)
-        if (window := job.holds_in) is None:
-            return idle
-        left_ns = window.ends - schedule.slices.wall_ns
-        if left_ns > 2 * (terms.deadline_ns + terms.hold_ns):  # Few values make the caches useful.
-            left_ns = 1 << left_ns.bit_length() - 1
-        return idle._replace(window=(left_ns, window.part, window.qubits))
+    def _idle(self, job: Job, delays: Delays) -> _IdleLink:
+        schedule, size = self._schedule, None
+        if window := job.holds_in:
+            left_ns = window.ends - schedule.slices.wall_ns
+            if left_ns > 2 * (job.terms.deadline_ns + job.terms.hold_ns):
+                left_ns = 1 << left_ns.bit_length() - 1  # Few values make the caches useful.
+            size = left_ns, window.part, window.qubits
+        return _IdleLink(type(schedule), schedule.link, schedule.reserve, job.limits, size, delays)

@@ -172,7 +172,7 @@ class Schedule(ABC):
         else:
             place = TIGHT, 0, 0, 0
         percent = math.ceil(100 * self.reserve_for(job))
-        bounds = job.window is not None, job.max_share if job.max_share < 1 else None
+        bounds = job.window is not None, job.max_share if job.limits else None
         job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part, *bounds)
 
     def room_for(self, job: Job, now: int) -> float:
