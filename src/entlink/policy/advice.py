@@ -129,7 +129,7 @@ class Advice:
         if is_of_the_terms:
             found = self._instead(job, may_search, now)
         elif may_search():
-            found = self._meanwhile(job, quote, clear_ns, now)
+            found = self._meanwhile(job, job.terms, quote.cause, clear_ns, now)
         else:
             return quote
         quote = replace(quote, counter_offers=found)
@@ -170,15 +170,17 @@ class Advice:
                 return cause
         return None
 
-    def _meanwhile(self, job: Job, quote: Quote, clear_ns: float, now: int) -> Offers:
+    def _meanwhile(
+        self, job: Job, terms: Terms, cause: Cause | None, clear_ns: float, now: int
+    ) -> Offers:
         """Offers for terms that could get in at another time."""
-        schedule, terms, trial = self._schedule, job.terms, partial(self._chance_now, job, now)
-        is_for_reserve = quote.cause is Cause.RESERVE
+        schedule, trial = self._schedule, partial(self._chance_now, job, now)
+        is_for_reserve = cause is Cause.RESERVE
         found = offers.later(terms, clear_ns, trial, is_for_reserve or is_booking(terms))
         if not found and is_for_reserve and terms.deadline_ns > LENT_NS:
-            time_ns = schedule.plan(job, TIGHT).alone.time[0]
+            time_ns = schedule.plan(job.like(terms, now), TIGHT).alone.time[0]
             found = offers.on_loan(terms, time_ns, schedule.reserve, trial)
-        if not found and quote.cause is Cause.DELAY:  # These delays may be the usual ones.
+        if not found and cause is Cause.DELAY:  # These delays may be the usual ones.
             near = _idle_offers(self._idle(job, job.delays), terms)
             found = sum((offers.tried(each.terms, trial) for each in near), found)
         return found
@@ -191,7 +193,9 @@ class Advice:
         if found := sum((offers.tried(each.terms, trial) for each in near), Offers()):
             return found
         _, clear_ns = explanations.refusal(self._schedule, job, 0, Cause.SHARE, now)
-        return offers.later(near[0].terms, clear_ns, trial, True) or near
+        terms = near[0].terms
+        found = self._meanwhile(job, terms, Cause.RESERVE, clear_ns, now)
+        return found or offers.fewer(terms, terms.pairs - 1, trial) or near
 
     def _if_idle(self, job: Job) -> Offers:
         """If the present delays allow no offer, the offers are for when those have passed."""

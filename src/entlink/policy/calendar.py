@@ -254,7 +254,8 @@ class Calendar:
 
     def beyond_limits(self, new: Demand, lasts_ns: int, limits: Limits, now: int) -> Quote | None:
         """The refusal, if the flow may not have this for so long. Its windows were judged."""
-        time, holds = self._time_outside(new, now), self._holds_outside(new, now, now)
+        time = self._time_outside(new, now)
+        holds = self._holds_outside(new, self._last_start(new, now), now)
         if new.kept_ns <= NEWCOMER_WAITS_NS:
             holds = holds._replace(amount=0)
         return self._beyond_limits(time, holds, lasts_ns, limits, now)

@@ -61,6 +61,13 @@ def on_loan(terms: Terms, time_ns: float, reserve: float, trial: Trial) -> Offer
     return tried(replace(terms, pairs=pairs, deadline_ms=LENT_NS / MS), trial)
 
 
+def fewer(terms: Terms, most: int, trial: Trial) -> Offers:
+    """About as many pairs as get in, up to `most`. Each try costs a plan, so few are made."""
+    near = [replace(terms, pairs=pairs) for pairs in _counting_down(most)]
+    first = bisect(near, False, key=lambda each: bool(tried(each, trial)))
+    return tried(near[first], trial) if first < len(near) else ()
+
+
 def nearest(
     link: Calibration, reserve: float, share: float, terms: Terms, delays: Delays, trial: Trial
 ) -> Offers:
@@ -103,10 +110,10 @@ def for_standing(
     if possible != terms and (yield from first(iter([possible]))):
         return True
     has_slower = yield from first(_slower(possible, factor) for factor in _LONGER)
-    fewer = [replace(possible, pairs=n) for n in _counting_down(possible.pairs - 1)]
-    if (yield from first(iter(fewer))) or has_slower:
+    smaller = [replace(possible, pairs=n) for n in _counting_down(possible.pairs - 1)]
+    if (yield from first(iter(smaller))) or has_slower:
         return True
-    if (yield from first(_slower(near, factor) for near in fewer for factor in _LONGER[-4:])):
+    if (yield from first(_slower(near, factor) for near in smaller for factor in _LONGER[-4:])):
         return True
     brief = replace(possible, hold_ms=max(BRIEF_HOLD_NS / MS, terms.use_within_ms or 0))
     return brief.hold_ms < terms.hold_ms and (
@@ -160,8 +167,7 @@ def _nearby(
     most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
     if plan.kept_ns > NEWCOMER_WAITS_NS:
         most = min(most, int((1 - reserve) * link.qubits))
-    fewer = [replace(terms, pairs=pairs) for pairs in _counting_down(most)]
-    yield iter(fewer[bisect(fewer, False, key=lambda near: trial(near) > 0) :])
+    yield (offer.terms for offer in fewer(terms, most, trial))
     if terms.mode == "keep" and terms.together and terms.pairs > 1:
         yield iter([replace(terms, together=False)])
         age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
