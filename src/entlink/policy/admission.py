@@ -82,9 +82,11 @@ class Admission(Schedule):
     def quote(self, job: Job, now: int) -> Quote:
         if quote := self._without_the_queue(job, now):
             return self._advice.complete(job, quote, now) if quote.reason else quote
+        self._shares.refresh(self._capacity, now)
         if refusal := self._shapes.of(job, worth_at(self._shares.load)).refusal:
             return self._advice.complete(job, refusal, now)
         flow = self._flow_as_it_is(job, now)
+        flow.fade(now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def try_out(self, job: Job, now: int) -> Quote:
@@ -105,14 +107,11 @@ class Admission(Schedule):
             return self._judge_standing(job, now).quote
         if self.standing.is_stale:
             self.standing.review()
-        self._shares.refresh(self._capacity, now)
         return None
 
     def _flow_as_it_is(self, job: Job, now: int) -> Flow:
         known = self._accounts.get(job.window) if job.window else self._shares.flows.get(job.flow)
-        flow = known or Flow(job, self.plan(job, EASY), now)
-        flow.fade(now)
-        return flow
+        return known or Flow(job, self.plan(job, EASY), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
         if self.queue.entries:

@@ -31,7 +31,6 @@ from entlink.policy.windows import Slice
 _NO_DELAYS = Delays()
 _CALM = Delay(250 * US, 400 * US)
 """A step that takes longer than this may be in a slow spell."""
-_MOST_REMEMBERED = 64
 _SPARE = 200
 """An offer from an idle link has this fraction of its deadline to spare, as delays vary."""
 
@@ -96,7 +95,7 @@ def _idle_offers(idle: _IdleLink, terms: Terms) -> Offers:
 class Advice:
     def __init__(self, schedule: Schedule) -> None:
         self._schedule = schedule
-        self._last: dict[str, LastRefusal] = {}  # by flow
+        self._last: dict[str, LastRefusal] = {}  # by flow, and oldest first
 
     def too_slow_again(self, job: Job, now: int) -> Quote | None:
         """The flow's last refusal, if the nodes are still too slow for a job like that one."""
@@ -134,10 +133,14 @@ class Advice:
             return quote
         quote = replace(quote, counter_offers=found)
         if is_of_the_terms or quote.cause in FOR_SLOW_STEPS:
-            if len(self._last) >= _MOST_REMEMBERED:
-                self._last.clear()
+            self._forget(now)
+            self._last.pop(job.flow, None)
             self._last[job.flow] = LastRefusal(job, quote, now)
         return quote
+
+    def _forget(self, now: int) -> None:
+        while self._last and self._last[flow := next(iter(self._last))].until <= now:
+            del self._last[flow]
 
     def _last_like(self, job: Job, now: int) -> LastRefusal | None:
         last = self._last.get(job.flow)

@@ -18,16 +18,16 @@ _STANDS_NS = 200 * MS
 
 
 class LastRefusal:
-    __slots__ = ("_of_chance", "_terms", "_until", "quote")
+    __slots__ = ("_of_chance", "_terms", "quote", "until")
 
     def __init__(self, job: Job, quote: Quote, now: int) -> None:
-        self.quote, self._until = quote, now + _STANDS_NS
+        self.quote, self.until = quote, now + _STANDS_NS
         self._terms = job.terms, job.limits, job.holds_in
         if_ready = _chance_if_ready(job, now)
         self._of_chance = quote.chance / if_ready if if_ready > quote.chance else 1.0
 
     def stands_for(self, job: Job, now: int) -> bool:
-        return now < self._until and (job.terms, job.limits, job.holds_in) == self._terms
+        return now < self.until and (job.terms, job.limits, job.holds_in) == self._terms
 
     def is_like(self, quote: Quote) -> bool:
         return quote.reason is self.quote.reason and quote.cause is self.quote.cause
