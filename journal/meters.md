@@ -19,5 +19,6 @@ The options were compared on paper, against the cases that each must get right. 
 
 **What remains.** A limit bounds the time that is promised by each deadline, and not the speed. On an idle link, a flood with deadlines of 50 s and a tenth has 24% of the first 20 s, and a tenth after that.
 
-**Wrong guesses.** The plots first flagged windows that were reserved before their limit. Limits evict nothing, so the check was wrong.
+**Wrong guesses.** Each closed window's backlog first went on paying at its own rate. A test on real processes reserved a window for each small order, so dozens paid at once, and it got 76%. The plots had only orders that filled their windows.
+The plots first flagged windows that were reserved before their limit. Limits evict nothing, so the check was wrong.
 A time to retry was 3 ms too early after 200 s. That was no drift, as a factor would mend, but the idle lead's cautious reading of the link's clock.

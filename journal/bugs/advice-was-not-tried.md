@@ -14,7 +14,7 @@ A refusal is final just if that idle link refuses with calm delays. `policy/offe
 The idle link first had no delays at all. A standing order of 2 pairs every 17 ms, which no real node has the time for, was then told for ever to retry in 250 ms.
 So each delay now counts as it is, up to 0.4 ms.
 
-**Cost.** A hopeless order's refusal takes 5,000 bytecodes, up from 4,828. The first refusal of a long order's terms builds an empty policy, and the answer is cached. A hopeless order's offers are tried on the link at most five times a second for each flow.
+**Cost.** A hopeless order's refusal takes 172 more bytecodes, or 4%. The first refusal of a long order's terms builds an empty policy, and the answer is cached. A hopeless order's offers are tried on the link at most five times a second for each flow.
 The simple policies, which exist for comparison, make no offers. An order that only a node with under 0.4 ms of delays could serve is told to retry, although this node may never be so quick.
 
 **Test.** tests/virtual/test_advice.py and tests/virtual/test_search_of_limits.py.

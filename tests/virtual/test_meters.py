@@ -34,7 +34,9 @@ def limit_of(quote):
     return quote and quote.limit
 
 
-@pytest.mark.parametrize("terms", [key(90, 4900), key(90, 6000)], ids=["short", "long"])
+@pytest.mark.parametrize(
+    "terms", [key(90, 4900), key(10, 4900), key(90, 6000), key(10, 6000)], ids=str
+)
 @pytest.mark.parametrize("hops", [False, True])
 def test_windows_give_no_more_than_the_limit(hops, terms):
     cluster, pairs, number = limited(0.1), 0, 0
@@ -42,7 +44,7 @@ def test_windows_give_no_more_than_the_limit(hops, terms):
     while cluster.now_s < 41:
         name, until_s = f"w{number * hops}", cluster.now_s + 6.5 if hops else 60
         desk.reserve(name, 19.9, 2, cluster.now_s * hops, until_s)
-        pairs += 90 * (ending(cluster, terms, window=name) == "fulfilled")
+        pairs += terms.pairs * (ending(cluster, terms, window=name) == "fulfilled")
         if hops:
             desk.cancel(f"a/app/{name}")
         cluster.run(0.05)
@@ -60,6 +62,15 @@ def test_brief_holds_get_no_more_than_the_limit(window, deadline_ms):
         held_s += 0.06 * 16 * (ending(cluster, terms, window=window) == "fulfilled")
         cluster.run(0.06)
     assert 0.05 < held_s / 20 / 30 < 0.14
+
+
+def test_an_order_is_told_when_its_window_will_have_paid_for_the_last():
+    cluster, terms = limited(0.1), key(1500, 100_000)
+    assert Desk(cluster).reserve(pairs_per_s=19.9, qubits=1).windows
+    assert ending(cluster, terms, window="w") == "fulfilled"
+    retry_ms = refusal(cluster, terms, window="w").retry_after_ms
+    cluster.run(retry_ms / 1000)
+    assert retry_ms < 100_000 and refusal(cluster, terms, window="w") is None
 
 
 def test_a_flood_beside_its_own_window_keeps_no_order_out_of_it():

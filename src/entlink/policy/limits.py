@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from entlink.model.meters import MeterReading
 from entlink.model.orders import MAX_DEADLINE_MS, Limits, Quote, Reason, Terms
 from entlink.model.physics import Calibration
+from entlink.model.refusals import over_limit
+from entlink.model.time import MS
 from entlink.policy import explanations, standing_admission
 from entlink.policy.demands import is_long
 from entlink.policy.job import Job
@@ -39,12 +41,16 @@ def refusal(schedule: Schedule, job: Job, limits: Limits, now: int) -> Quote | N
     in_windows = sum([each.part for each in schedule.slices.near if each.flow == job.flow])
     charge = _charge_for(schedule, job, now)
     quotes = quote, schedule.meters.refusal(job, charge.part / _LEEWAY, in_windows, now)
-    return max(filter(None, quotes), key=lambda q: q.retry_after_ms or math.inf, default=None)
+    quote = max(filter(None, quotes), key=lambda q: q.retry_after_ms or math.inf, default=None)
+    if quote and quote.retry_after_ms and job.holds_in:  # It may fit its window before that.
+        wait_ns = min(schedule.meters.next_paid_ns(job, now), quote.retry_after_ms * MS)
+        return over_limit("max_share", wait_ns)
+    return quote
 
 
 def charge(schedule: Schedule, name: str, job: Job, now: int) -> None:
     """Charge an admitted order to its application's meter."""
-    schedule.meters.charge(name, job, _charge_for(schedule, job, now), now)
+    schedule.meters.charge(name, job, _charge_for(schedule, job, now), schedule.slices.near, now)
 
 
 def settle(schedule: Schedule, name: str, pairs: int, now: int) -> MeterReading | None:

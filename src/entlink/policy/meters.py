@@ -101,6 +101,12 @@ class Meter:
         left_ns = max(part * (until - self.at) + cost_ns, 0)
         self.backlogs[window] = Payment(charge.rate, self.at + int(left_ns / charge.rate), window)
 
+    def take_over(self, charge: Charge, open: Collection[Slice]) -> None:
+        """The backlogs of closed windows go into that of the charge, or all would pay at once."""
+        for window in [each for each in self.backlogs if each not in open]:
+            part, until, _ = self.backlogs.pop(window)
+            self.owe(part * (until - self.at), charge)
+
     def keep(self, time_ns: float, until: int, window: Slice | None) -> None:
         """The end is rounded down by up to an eighth of the time left, so that few are kept."""
         coarse = max((until - self.at).bit_length() - 4, 0)
@@ -165,11 +171,21 @@ class Meters:
         backlog_ns = sum([each.part * (each.until - now) for each in backlogs])
         return own + max(elsewhere - beside, 0), backlog_ns
 
-    def charge(self, name: str, job: Job, charge: Charge, now: int) -> None:
+    def next_paid_ns(self, job: Job, now: int) -> int:
+        """How soon a loan or a backlog of the job's application will be paid, or `NEVER`."""
+        meter = self._read(job, now)
+        payments = (*meter.loans(), *meter.backlogs.values()) if meter else ()
+        return min([each.until - now + _UNSURE_NS for each in payments], default=NEVER)
+
+    def charge(
+        self, name: str, job: Job, charge: Charge, open: Collection[Slice], now: int
+    ) -> None:
         if (meter := self._read(job, now)) is None:
             self._forget_the_paid(now)
             meter = self._meters[job.owner] = Meter(now, job.max_share)
         meter.open[name], self.of_order[name] = charge, job.owner
+        if charge.window and not charge.is_loan:
+            meter.take_over(charge, open)
         if not (charge.is_loan or charge.is_deferred):
             meter.owe(charge.cost_ns, charge)
 

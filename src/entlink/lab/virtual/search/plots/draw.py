@@ -100,11 +100,12 @@ class _Author:
         """An application reserves a short window for each job."""
         app = min(_APPS, key=self._shares.__getitem__)
         rate = min(self._shares[app], 0.5) * self._rate * 0.99
-        terms = Terms("measure", math.ceil(4 * rate), _FIDELITY, 4900)
-        for _ in range(self._rng.randint(3, 8)):
+        for_s = self._rng.choice((0.5, 4))
+        terms = Terms("measure", math.ceil(for_s * rate), _FIDELITY, self._rng.choice((4900, 5100)))
+        for _ in range(round(self._rng.uniform(12, 32) / for_s)):
             id = f"hop{self._rng.getrandbits(24)}"
             yield from (Reserve(app, id, rate, 0, 0, 5.2), Place(app, terms, id))
-            yield from (Wait(round(5 * rate / self._rate, 3)), Release(app, id))
+            yield from (Wait(round(1.2 * for_s * rate / self._rate, 3)), Release(app, id))
 
     def _limit(self) -> Iterator[Step]:
         rng = self._rng
