@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink import Client
-from entlink.runtime.parts import locks
+from entlink.runtime.parts import desk, locks
 from tests.runtime.test_draining import HELD, clients, read
 from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, client, make_hosts
 from tests.support.cluster import CHAIN, FAST, eventually
@@ -229,3 +229,17 @@ def test_the_drain_of_a_restore_ends_with_its_timeout(make_cluster, tmp_path, is
         else:
             assert process.wait() == 2
         assert not operator.inspect().draining
+
+
+@pytest.mark.parametrize("word", ["stop", "restart"])
+def test_a_node_that_is_too_old_to_drain_itself_is_named(make_cluster, monkeypatch, capsys, word):
+    """Release 0.5.0 hangs up on a question that it cannot read, and reports no marks."""
+    layout, call, ask = make_cluster({("a", "b"): FAST}).layout, desk.call, desk.ask
+
+    def unreadable(layout, name, question):
+        return call(layout, name, replace(question, what="new") if question.wish else question)
+
+    monkeypatch.setattr(desk, "call", unreadable)
+    monkeypatch.setattr(desk, "ask", lambda *args: replace(ask(*args), marks=None))
+    assert command(layout, word, "b") == 2
+    assert "b runs release 0.5.0 or earlier" in capsys.readouterr().err

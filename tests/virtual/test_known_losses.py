@@ -4,6 +4,7 @@ import pytest
 
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.timing import Timing
+from entlink.link.usage import counting
 from entlink.wire import client_messages as wire
 from tests.support.bills import recorded_cluster
 from tests.support.disks import copy_disks, restart
@@ -159,3 +160,16 @@ def test_an_order_that_a_store_has_is_not_repeated_before_its_milestone(after_s,
     cluster.run(2)
     assert bool(repeat.declined) or not is_billed
     assert is_billed or after_s < 4
+
+
+def test_an_order_whose_count_has_been_dropped_is_not_taken_for_lost(monkeypatch):
+    monkeypatch.setattr(counting, "MAX_ENTRIES", 2)
+    cluster = recorded_cluster(seed=1)
+    for is_made_up in False, True, True, True:
+        order = cluster.app("a").order("b", key(20), is_made_up=is_made_up)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(8)
+        cut_power(cluster, with_station=True)
+    cluster.recorders[0].kill()
+    cut_power(cluster, with_station=True)
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]

@@ -168,6 +168,11 @@ def have_it_end(layout: Layout, node: str, wish: StopWish, interrupt: Event | No
     if has_begun:
         is_there = partial(_is_still, layout, node, pid)
         _await_exit(is_there, pid, LEAST_WAIT_S, f"{node} has not stopped: run this again, and see")
+    elif (answer := report(layout, node, 0)) and answer.marks is None:
+        raise CommandError(
+            f"{node} runs release 0.5.0 or earlier, which cannot drain itself. Finish the upgrade "
+            f"first, or run `entlink drain {node}` and then `entlink stop {node} --now`"
+        )
     return has_begun
 
 

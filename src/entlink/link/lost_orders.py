@@ -146,8 +146,12 @@ class LostOrders:
         book = self._book
         is_lost = bool(beyond(copies.reach, book.reach, Topic.ADMISSIONS))
         if copies.uncounted and not is_lost:
-            counts = book.counting.with_open(order.record for order in book.open.values()).series
-            is_lost = any(n > counts.get(key, (0,))[0] for key, n in copies.uncounted.items())
+            counts = book.counting.with_open(order.record for order in book.open.values())
+            kept_from = min(counts.series, default=0) if counts.since_ms else 0
+            is_lost = any(
+                series >= kept_from and ordinal > counts.series.get(series, (0,))[0]
+                for series, ordinal in copies.uncounted.items()
+            )
             if is_lost and not self.are_recent(now) and self._replica.state is SERVING:
                 self._milestones.publish(self._learn(now))
         if is_lost and len(copies.lost_names) > len(self._names):
