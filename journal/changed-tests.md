@@ -755,3 +755,7 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 ## One meter
 
 - `test_later_deadlines_let_a_flood_run_ahead_only_on_an_idle_link` demanded that an application with a tenth gets over half of an idle link, which is [the bug](bugs/limit-loses-count.md). Its successor bounds that case too, and keeps the bounds beside a rival.
+
+## Service levels
+
+Rule 11.8 of the independent check now expects a group once on each link, and lets a running standing order have more periods due than its row, up to those that it ordered. Rule 11.9 takes a limit's name for the cause `share`. Both follow [the fixes](bugs/levels-count-legs-and-acknowledgements.md).

@@ -1002,6 +1002,8 @@ Status, metrics, logs, the dashboard and `explain`.
 - [`entlink usage` crashed while the nodes still ran 0.4.0](usage-crashes-before-the-upgrade.md)
 - [A list of windows looked whole, and showed one of a removed link as served](window-lists-look-whole.md)
 - [The dashboard showed short or old figures as whole](dashboard-shows-short-figures.md)
+- [Refusals were counted without their limit, receiver or application ID](refusals-lose-their-particulars.md)
+- [Service levels counted legs and acknowledgements](levels-count-legs-and-acknowledgements.md)
 - [`status` counted its own waits against the nodes](status-counts-its-own-waits.md)
 
 ## Hardware drivers

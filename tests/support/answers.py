@@ -3,9 +3,12 @@
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.virtual import link, run_to_end
 from tests.support.windows import APPS
+
+TOO_GOOD = Terms("keep", 1, 0.999, 2000)
 
 
 def lasting(success_prob=1e-4, **options):

@@ -4,10 +4,10 @@ import pytest
 
 from entlink.lab.virtual.bills import bill, proof_of
 from entlink.wire.queries import GetLevels
+from tests.support.answers import TOO_GOOD
 from tests.support.bills import DAY_NS, agreed, fulfil, recorded_cluster, step_clocks
 from tests.support.disks import ENDS
 from tests.support.open_bugs import fails_if
-from tests.virtual.test_open_reports import TOO_GOOD
 from tests.virtual.test_usage_proofs import restart_both, unsupervised
 
 

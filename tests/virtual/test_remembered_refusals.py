@@ -4,8 +4,7 @@ from random import Random
 
 from entlink.model.recent import Recent
 from entlink.node.service import setbacks
-from tests.support.answers import lasting, started
-from tests.virtual.test_open_reports import TOO_GOOD
+from tests.support.answers import TOO_GOOD, lasting, started
 
 PEERS = "bcde"
 

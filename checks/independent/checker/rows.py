@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -137,10 +138,17 @@ def _usage_equals_rows(reading: dict, findings: Findings) -> None:
 
 
 def _levels_equal_rows(reading: dict, claims: dict[str, Claim], findings: Findings) -> None:
-    """An order that got no answer may count as failed, whether or not it has a row."""
+    """An order that got no answer may count as failed, whether or not it has a row.
+
+    A running standing order may have missed periods that its row does not show yet.
+    """
     columns = "fulfilled", "failed", "unconfirmed", "running", "periods_due", "periods_served"
     due, stated = defaultdict(Counter), defaultdict(Counter)
-    for row in (row for row in reading["orders"] if row["billed"]):
+    to_come = Counter()
+    for row in _one_for_each_call(row for row in reading["orders"] if row["billed"]):
+        if row["outcome"] == "running":
+            left = (row["terms"].get("periods") or 0) - row.get("periods_due", 0)
+            to_come[row["link"], row["node"], row["app"]] += left
         figures = {key: row.get(key, 0) for key in columns}
         figures[row["outcome"].removesuffix("_or_refused")] = 1
         due[row["link"], row["node"], row["app"]].update(figures)
@@ -153,7 +161,19 @@ def _levels_equal_rows(reading: dict, claims: dict[str, Claim], findings: Findin
         due[account]["failed"] += min(
             spare, max(stated[account]["failed"] - due[account]["failed"], 0)
         )
+    for account, most in to_come.items():
+        more = stated[account]["periods_due"] - due[account]["periods_due"]
+        due[account]["periods_due"] += min(most, max(more, 0))
     _compare("11.8 levels equal the rows", reading["source"], due, stated, findings)
+
+
+def _one_for_each_call(rows: Iterable[dict]) -> list[dict]:
+    """A group counts once on each link, by its best leg."""
+    ranks, calls = {"fulfilled": 3, "unconfirmed": 2, "running": 1}, {}
+    for number, row in enumerate(sorted(rows, key=lambda row: ranks.get(row["outcome"], 0))):
+        is_leg = row["terms"].get("round") is not None
+        calls[(row["link"], row["order"].rpartition(".")[0]) if is_leg else number] = row
+    return list(calls.values())
 
 
 def _compare(check: str, where: str, due: dict, stated: dict, findings: Findings) -> None:

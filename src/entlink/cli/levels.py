@@ -49,6 +49,8 @@ def run(args: argparse.Namespace) -> int:
         doubts += doubts_before(store.ask(GetState(), StoreState).migrated_until, of)
         question = GetLevels(of, args.per, "link" in by, "app" in by)
         found = [level for page in pages(store, question, LevelsAnswer) for level in page.levels]
+    if of.receivers and not doubts and any(level.state == "incomplete" for level in found):
+        doubts.append("Some refusals were counted without their receiver, and are left out.")
     if args.csv:
         levels.write_csv(found)
     else:

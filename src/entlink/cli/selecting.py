@@ -99,9 +99,10 @@ def check_names(of: Selection, network: Network, store: BlockingStoreClient) -> 
 
 def _has_records(store: BlockingStoreClient, of: Selection) -> bool:
     """Old usage has no service levels, and a refused order or a window is no usage."""
+    levels = (each for page in pages(store, GetLevels(of), LevelsAnswer) for each in page.levels)
     return (
         any(page.rows for page in pages(store, GetUsage(of, "total", limit=1), UsageAnswer))
-        or any(page.levels for page in pages(store, GetLevels(of), LevelsAnswer))
+        or any(level.asked for level in levels)
         or any(page.rows for page in pages(store, ListWindows(of, limit=1), WindowsAnswer))
     )
 

@@ -141,8 +141,8 @@ groups:
       - alert: EntlinkLinkServesNobody
         expr: |
           sum without (application, node, reason, cause) (increase(entlink_application_orders_refused_total{
-            reason!~"hopeless|fidelity_unreachable|too_few_qubits|not_accepting|over_receiver_limit|id_in_use|draining",
-            cause!~"qubits|reserve"
+            reason!~"hopeless|fidelity_unreachable|too_few_qubits|not_accepting|over_receiver_limit|id_in_use|draining|window_closed",
+            cause!~"qubits|reserve|max_share|max_duration"
           }[15m])) > clamp_min(sum without (node) (increase(entlink_orders_acknowledged_total[15m])), 5)
           and sum without (node) (increase(entlink_pairs_total[5m])) == 0
           and avg_over_time(entlink_link_up[5m]) > 0.5

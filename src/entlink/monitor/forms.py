@@ -1,6 +1,8 @@
 """How times, names and figures are written in tables and in CSV."""
 
 import re
+from collections import Counter
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 
@@ -24,3 +26,12 @@ def cell(value: str | int | float) -> str:
     if isinstance(value, str):
         return value
     return f"{value:,}" if isinstance(value, int) else f"{value:,.3f}"
+
+
+def names_of(apps: Sequence[tuple[str, str, int | None]]) -> list[str]:
+    """Each comes as its node, name and ID. The ID is shown only beside a namesake."""
+    ids = Counter(each[:2] for each in set(apps))
+    return [
+        app and f"{node}/{app}{f' (ID {app_id})' if ids[node, app] > 1 else ''}"
+        for node, app, app_id in apps
+    ]

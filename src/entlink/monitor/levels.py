@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from entlink.model.names import ends_of, link_name
 from entlink.monitor.columns import columns
-from entlink.monitor.forms import as_text, cell
+from entlink.monitor.forms import as_text, cell, names_of
 from entlink.monitor.records import narrowed
 from entlink.records.selecting import links_in
 from entlink.runtime.config.layout import Layout
@@ -33,9 +33,10 @@ def first_hour_of_last(span: str) -> int:
 
 
 async def of_apps_and_links(store: StoreClient, of: Selection) -> tuple[ServiceLevel, ...]:
-    """Each application's level, and then each link's."""
+    """The level of the latest application of each name, and then each link's."""
     of_apps = await _all(store, GetLevels(of, by_app=True))
-    return *of_apps, *await _all(store, GetLevels(of, by_link=True))
+    latest = {(each.node, each.app): each for each in of_apps}
+    return *latest.values(), *await _all(store, GetLevels(of, by_link=True))
 
 
 async def of_subject(
@@ -55,7 +56,8 @@ async def of_subject(
     links, parts = links_in(tries[0], network.links), list[ServiceLevel]()
     with closing(StoreClient(layout, network, timeout_s, fresh=True, links=links)) as store:
         for of in tries:
-            if total := next(iter(await _all(store, GetLevels(of))), None):
+            totals = await _all(store, GetLevels(of))
+            if total := next((each for each in totals if each.asked), None):
                 parts = await _all(store, GetLevels(of, by_link=True, by_app=True))
                 break
     busiest = sorted(parts, key=lambda level: -level.asked)[:MAX_PARTS]
@@ -88,16 +90,17 @@ def table(found: list[ServiceLevel]) -> str:
     """A column that says nothing is left out."""
     headings = ("PERIOD", "LINK", "APPLICATION", "STATE", *(name.upper() for name in _COUNTS))
     headings += "PERIODS SERVED", "WAIT P50", "P99", "MAX", "REFUSED FOR", "FAILED FOR"
-    every = zip(headings, *map(_line, found), strict=True)
+    names = names_of([(level.node, level.app, level.app_id) for level in found])
+    every = zip(headings, *map(_line, found, names), strict=True)
     shown = [column for column in every if {*column[1:]} - {"", "-"} and column[1] != "total"]
     head, *rows = [*zip(*shown, strict=True)] or [()]
     return "\n".join(columns(head, rows)) or "No recorded order matches."
 
 
-def _line(level: ServiceLevel) -> list[str]:
+def _line(level: ServiceLevel, app: str) -> list[str]:
     waits = level.waits and (level.waits.p50_ms, level.waits.p99_ms, level.waits.max_ms)
     return [
-        *(level.period, level.link or "-", level.app and f"{level.node}/{level.app}", level.state),
+        *(level.period, level.link or "-", app, level.state),
         *(cell(getattr(level, name)) for name in _COUNTS),
         f"{level.periods_served:,} of {level.periods_due:,}" if level.periods_due else "-",
         *([f"{wait:,.1f} ms" for wait in waits] if waits else "---"),
@@ -113,10 +116,10 @@ def _by_reason(counts: dict[str, int]) -> str:
 def write_csv(found: list[ServiceLevel]) -> None:
     writer = csv.writer(sys.stdout, lineterminator="\n")
     waits = (f"wait_{name}" for name in _WAITS)
-    writer.writerow((*_NAMES, *_COUNTS, *_PERIODS, *waits, "refused_by", "failed_by"))
+    writer.writerow((*_NAMES, *_COUNTS, *_PERIODS, *waits, "refused_by", "failed_by", "app_id"))
     for level in found:
         names = level.period, *map(as_text, (level.link, level.node, level.app)), level.state
         counts = (getattr(level, name) for name in _COUNTS + _PERIODS)
         waits = (getattr(level.waits, name, "") for name in _WAITS)
         reasons = map(_by_reason, (level.refused_by, level.failed_by))
-        writer.writerow((*names, *counts, *waits, *reasons))
+        writer.writerow((*names, *counts, *waits, *reasons, level.app_id))

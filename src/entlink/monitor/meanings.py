@@ -48,7 +48,7 @@ _LIMITS = {
 }
 
 
-def label(reason: Reason | None, cause: Cause | None) -> str:
+def label(reason: Reason | None, cause: Cause | LimitName | None) -> str:
     return f"{reason}/{cause}" if cause else str(reason)
 
 

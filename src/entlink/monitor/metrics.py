@@ -209,7 +209,7 @@ def _load(snapshot: NetworkSnapshot) -> Iterator[Metric]:
             f"Orders {outcome}, by application, reason and cause.",
             "application link node reason cause",
             (
-                ([g.app, g.link, g.node, str(g.reason), g.cause or ""], g.count)
+                ([g.app, g.link, g.node, str(g.reason), g.limit or g.cause or ""], g.count)
                 for g in groups
                 if g.outcome == outcome
             ),

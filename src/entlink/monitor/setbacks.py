@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.model.names import ends_of, link_name
-from entlink.model.orders import Cause, Reason
+from entlink.model.orders import Cause, LimitName, Reason
 from entlink.monitor.meanings import label, meaning
 from entlink.monitor.probe import Reading
 from entlink.monitor.records import pages
@@ -43,16 +43,24 @@ class Group(Struct, frozen=True):
     """Newest first."""
     receivers: list[str] = []
     """The applications that its latest orders were meant for."""
+    limit: LimitName | None = None
+    """The operator's limit that refused them, if one did."""
+    app_id: int | None = None
+    """As in a bill. Only the record store tells an application from its namesakes."""
+
+    @property
+    def why(self) -> str:
+        return label(self.reason, self.limit or self.cause)
 
     @property
     def kind(self) -> tuple[object, ...]:
-        return self.node, self.app, self.link, self.outcome, self.reason, self.cause
+        return self.node, self.app, self.link, self.outcome, self.why
 
     def labels(self) -> set[str]:
         """The names that a filter can find it by."""
         lead, follower = ends_of(self.link)
-        why = label(self.reason, self.cause)
-        fate = self.outcome, self.reason, self.cause, why, f"{self.outcome}:{why}"
+        why = self.reason, self.cause, self.limit, self.why
+        fate = self.outcome, *why, f"{self.outcome}:{self.why}"
         where = lead, follower, self.link, f"{follower}:{lead}"
         who = self.app, f"{self.node}/{self.app}", *self.receivers
         return {*filter(None, fate), *where, *who, *(each.order for each in self.recent)}
@@ -139,5 +147,6 @@ def _age_s(at_ms: int) -> float:
 def _group(
     node: str, link: str, of: Setbacks | RecordedSetbacks, recent: list[Setback], to: list[str]
 ) -> Group:
-    fate = of.outcome, of.reason, of.cause, meaning(of.reason, of.cause) if of.reason else None
-    return Group(node, of.app, link, *fate, of.count, recent, to)
+    fate = of.outcome, of.reason, of.cause, of.reason and meaning(of.reason, of.cause, of.limit)
+    app_id = of.app_id if isinstance(of, RecordedSetbacks) else None
+    return Group(node, of.app, link, *fate, of.count, recent, to, of.limit, app_id)

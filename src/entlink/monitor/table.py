@@ -8,8 +8,8 @@ from msgspec.structs import astuple
 
 from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
+from entlink.monitor.forms import names_of
 from entlink.monitor.hosts import host_table
-from entlink.monitor.meanings import label
 from entlink.monitor.overview import (
     SERVING,
     LinkCondition,
@@ -126,7 +126,7 @@ def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -
         [_duration(o.age_s), o.order, _fate(group), percent(o.chance), str(o.terms)]
         for o, group in orders[:limit]
     ]
-    meanings = {label(g.reason, g.cause): g.meaning for g in groups[:limit] if g.meaning}
+    meanings = {g.why: g.meaning for g in groups[:limit] if g.meaning}
     is_cut = not everything and max(len(groups), len(orders)) > MAX_ROWS
     sections = [
         _groups(groups[:limit]),
@@ -142,16 +142,15 @@ def _joined(sections: list[list[str]]) -> str:
 
 
 def _groups(groups: Sequence[Group]) -> list[str]:
-    rows = []
-    for group in groups:
+    rows, names = [], names_of([(group.node, group.app, group.app_id) for group in groups])
+    for who, group in zip(names, groups, strict=True):
         latest = next(((_duration(last.age_s), last.order) for last in group.recent), ("-", ""))
-        who = f"{group.node}/{group.app}"
         rows.append([who, group.link or "-", _fate(group), f"{group.count:,}", *latest])
     return columns(("APPLICATION", "LINK", "OUTCOME", "ORDERS", "AGO", "LATEST"), rows)
 
 
 def _fate(group: Group) -> str:
-    return f"{group.outcome}: {label(group.reason, group.cause)}"
+    return f"{group.outcome}: {group.why}"
 
 
 def _chosen(views: list[View], states: Sequence[str], everything: bool) -> list[View]:

@@ -13,11 +13,11 @@ from entlink.records import feed, tables
 from entlink.records.database import marks
 from entlink.records.rows import FINISHED, NO_HOUR, NOBODY, Row
 from entlink.records.selecting import bookmark, condition, is_in, links_in, place_of
-from entlink.records.store import RECENT_REFUSALS, Store
+from entlink.records.store import Store
 from entlink.records.tables import ORDERS
 from entlink.wire import queries
 from entlink.wire.queries import FIRST_HOUR, OrderRow, OrdersAnswer, Refusal, Selection
-from entlink.wire.recording import RefusedOrder
+from entlink.wire.recording import RECENT_REFUSALS, RefusedOrder
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _LINK_HOURS_A_PAGE = 600
@@ -124,20 +124,19 @@ def windows_of(store: Store, links: list[str], since: int = FIRST_HOUR) -> dict[
 
 def refused(
     store: Store, of: Selection, links: list[str], requester: str | None = None
-) -> Iterator[tuple[str, Refusal]]:
-    """The refused orders that are kept, each with its label."""
+) -> Iterator[tuple[tuple[int, str], Refusal]]:
+    """The refused orders that are kept, each after its application's ID and its label."""
     days = [d * HOURS_A_DAY for d in store.days() if of.since // HOURS_A_DAY <= d]
     source = () if requester is None else (requester,)
     keys = [(tables.REFUSED, day, link, *source) for day in days for link in links]
     for _, _, link, flow, data, _ in store.db.find(tables.NOTES, keys):
         node, _, app = flow.partition("/")
         for (app_id, label, at_ms, _), packed in tables.entries_of(data).items():
-            if of.since <= at_ms // HOUR_MS < of.until and is_in(
-                of, (node, app, app_id, "", NOBODY)
-            ):
+            if of.since <= at_ms // HOUR_MS < of.until:
                 one = _decode_refused(packed)
-                names = one.name, shown_link(link), one.receiver
-                yield label, Refusal(*names, at_ms, one.terms, one.quote)
+                if is_in(of, (node, app, app_id, one.receiver, NOBODY)):
+                    names = one.name, shown_link(link), one.receiver
+                    yield (app_id, label), Refusal(*names, at_ms, one.terms, one.quote)
 
 
 def failed(store: Store, of: Selection, link: str, group: queries.Setbacks) -> list[Refusal]:
@@ -151,7 +150,8 @@ def failed(store: Store, of: Selection, link: str, group: queries.Setbacks) -> l
         rows = store.db.select(
             ORDERS, sql, hour, link, f"{flow}/", f"{flow}0", str(group.reason or "")
         )
-        if shown := [_shown(Row._make(row)) for row in rows if is_in(of, row[4:9])]:
+        rows = [row for row in map(Row._make, rows) if shown_id(row.app_id) == group.app_id]
+        if shown := [_shown(row) for row in rows if is_in(of, row[4:9])]:
             return [
                 Refusal(o.order, link, o.receiver, at_ms, o.terms, Quote(o.chance, o.reason))
                 for o in shown

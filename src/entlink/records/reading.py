@@ -12,23 +12,27 @@ from msgspec.structs import replace
 
 from entlink.model.config import shown_id
 from entlink.model.names import ends_of
-from entlink.model.orders import Cause, Reason
+from entlink.model.orders import Cause, LimitName, Reason
 from entlink.model.time import NEVER
 from entlink.records import counts, listing, sums
 from entlink.records.ahead import ReadAhead
 from entlink.records.coverage import Asked, Known, Proof, certainty
-from entlink.records.rows import NO_HOUR
+from entlink.records.rows import NO_HOUR, Row, periods_past
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
-from entlink.records.store import RECENT_REFUSALS, Store
+from entlink.records.store import Store
 from entlink.records.sums import LONGEST_WAIT, Sums
-from entlink.records.tables import FROZEN, SHEET
+from entlink.records.tables import FROZEN, ORDERS, SHEET, UNFINISHED
 from entlink.wire import queries
 from entlink.wire.client_messages import WAIT_BUCKETS
 from entlink.wire.queries import END_HOUR, FIRST_HOUR, Certainty, Coverage, Per, Selection
+from entlink.wire.recording import RECENT_REFUSALS
 from entlink.wire.usage import DAY_S, HOUR_MS, HOUR_S, HOURS_A_DAY, Amount
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)
+
+_LevelKey = tuple[tuple[str, int, int], str, str, str, int]
+"""A period, a link, and a node, an application and its ID."""
 
 
 class Reading:
@@ -85,15 +89,24 @@ class Reading:
 
     def levels(self, question: queries.GetLevels) -> queries.LevelsAnswer:
         """A level is as certain as the least certain link that it could have orders of."""
-        totals = defaultdict[tuple[tuple[str, int, int], str, str, str], Counter[str]](Counter)
+        totals = defaultdict[_LevelKey, Counter[str]](Counter)
+        of_anyone, unsure = replace(self._of, receivers=()), set[_LevelKey]()
         for link in self._links:
             shown = listing.shown_link(link) if question.by_link else ""
-            for period, parts in self._periods(link, "levels", question.per, self._of.since):
-                for account, more in (line for each in parts for line in each.levels):
-                    if is_in(self._of, account):
-                        node, app = account[:2] if question.by_app else ("", "")
-                        sums.add_counts(totals[period, shown, node, app], more)
-        after = place_of(question.after, tuple[tuple[str, int, int], str, str, str])
+            lines = [
+                (period, account, more)
+                for period, parts in self._periods(link, "levels", question.per, self._of.since)
+                for each in parts
+                for account, more in each.levels
+            ]
+            for period, account, more in (*lines, *self._missed_so_far(link, question.per)):
+                who = (*account[:2], shown_id(account[2])) if question.by_app else ("", "", 0)
+                if is_in(self._of, account):
+                    sums.add_counts(totals[period, shown, *who], more)
+                elif not account[3] and is_in(of_anyone, account):  # It may be any receiver's.
+                    unsure.add(key := (period, shown, *who))
+                    totals.setdefault(key, Counter())
+        after = place_of(question.after, _LevelKey)
         keys = sorted(key for key in totals if not after or key > after)
         doubtful = [
             (end, coverage)
@@ -104,30 +117,44 @@ class Reading:
         ]
         answer = queries.LevelsAnswer([])
         for key in keys[: question.limit]:
-            (name, start, end), link, node, app = key
+            (name, start, end), link, node, app, app_id = key
             own = (each for at, each in doubtful if link in ("", each.link) and node in ("", at))
             states = (certainty(each, start * HOUR_S, end * HOUR_S) for each in own)
-            state = max(states, key=_BEST_FIRST.index, default=_BEST_FIRST[0])
-            answer.levels.append(_level((name, link, node, app), state, totals[key]))
+            best: Certainty = "incomplete" if key in unsure else "complete"
+            state = max((best, *states), key=_BEST_FIRST.index)
+            answer.levels.append(_level((name, link, node, app), app_id, state, totals[key]))
         if len(keys) > question.limit:
             answer.next = bookmark(*keys[question.limit - 1])
         return answer
 
+    def _missed_so_far(
+        self, link: str, per: Per
+    ) -> Iterator[tuple[tuple[str, int, int], sums.Account, dict[str, int]]]:
+        """The row of a running standing order has only the periods until its last set."""
+        if not (known := self._known.get(link)) or not known.latest.open:
+            return
+        where = f"WHERE link = ? AND {UNFINISHED} AND outcome = 'running' AND superseded = 0"
+        for row in map(Row._make, self._store.db.select(ORDERS, where, link)):
+            if row.admitted_ms and self._of.since <= row.hour < self._of.until:
+                past = periods_past(row.chance_and_terms[1], known.through_ms - row.admitted_ms)
+                if past > row.periods_due:
+                    yield _period(row.hour, per), row[4:9], {"periods_due": past - row.periods_due}
+
     def refusals(self, question: queries.GetRefusals) -> queries.RefusalsAnswer:
         answer, (after,) = queries.RefusalsAnswer([]), place_of(question.after, tuple[str]) or ("",)
         for link in (link for link in self._links if link > after):
-            groups: dict[tuple[str, str, str], queries.Setbacks] = {}
+            groups: dict[tuple[str, str, int, str], queries.Setbacks] = {}
             for hour, each in self._read(link, "levels", self._of.since, is_hourly=False):
                 for account, found in (line for line in each.levels if is_in(self._of, line[0])):
                     for label in (label for label in found if label.startswith(("fail", "refus"))):
-                        if (key := (account[0], account[1], label)) not in groups:
+                        if (key := (*account[:2], shown_id(account[2]), label)) not in groups:
                             groups[key] = _setbacks(listing.shown_link(link), *key)
                         groups[key].count += found[label]
                         groups[key].last_hour = hour
             kept = listing.refused(self._store, self._of, [link]) if groups else ()
-            for label, one in sorted(kept, key=lambda each: -each[1].at_ms):
+            for (app_id, label), one in sorted(kept, key=lambda each: -each[1].at_ms):
                 node, app, _ = one.order.split("/", 2)
-                if (group := groups.get((node, app, label))) and len(
+                if (group := groups.get((node, app, shown_id(app_id), label))) and len(
                     group.recent
                 ) < RECENT_REFUSALS:
                     group.recent.append(one)
@@ -222,15 +249,17 @@ def _period(hour: int, per: Per) -> tuple[str, int, int]:
     return time.strftime("%Y-%m"), first, first + monthrange(time.year, time.month)[1] * HOURS_A_DAY
 
 
-def _setbacks(link: str, node: str, app: str, label: str) -> queries.Setbacks:
+def _setbacks(link: str, node: str, app: str, app_id: int, label: str) -> queries.Setbacks:
     outcome, reason, cause = (*label.split(":"), "")[:3]
+    limit = next((name for name in get_args(LimitName) if name == cause), None)
+    cause = Cause.SHARE if limit else cause
     why = Reason(reason) if reason else None, Cause(cause) if cause else None
     kind: Literal["refused", "failed"] = "failed" if outcome == "failed" else "refused"
-    return queries.Setbacks(link, node, app, kind, *why, 0, 0, [])
+    return queries.Setbacks(link, node, app, kind, *why, 0, 0, [], limit, app_id)
 
 
 def _level(
-    names: tuple[str, str, str, str], state: Certainty, counts: Counter[str]
+    names: tuple[str, str, str, str], app_id: int, state: Certainty, counts: Counter[str]
 ) -> queries.ServiceLevel:
     refused_by, failed_by, waits = (
         {label.removeprefix(kind): n for label, n in counts.items() if label.startswith(kind)}
@@ -241,7 +270,7 @@ def _level(
     periods = counts["periods_due"], counts["periods_served"]
     timed = _waits(waits, counts["waited_us"], counts[LONGEST_WAIT] / 1000) if waits else None
     return queries.ServiceLevel(
-        *names, state, sum(outcomes), *outcomes, refused_by, failed_by, *periods, timed
+        *names, state, sum(outcomes), *outcomes, refused_by, failed_by, *periods, timed, app_id
     )
 
 

@@ -288,8 +288,9 @@ def _totals(node: str, totals: recording.Totals) -> Iterator[tuple[NoteKey, Entr
     for each in (each for each in totals.refusals if origin_of(each.requester) == node):
         link, day = each.link or f"{node}:", each.hour - each.hour % HOURS_A_DAY
         outcome = "failed" if each.reason is Reason.DEADLINE else "refused"
-        label = ":".join(filter(None, (outcome, each.reason, each.cause)))
+        label = ":".join(filter(None, (outcome, each.reason, each.limit or each.cause)))
         key = *each.requester.split("/"), each.requester_id, label
-        yield (REFUSALS, each.hour, link, run), {key: each.count}
+        counted = (*key, each.receiver) if each.receiver else key
+        yield (REFUSALS, each.hour, link, run), {counted: each.count}
         if latest := {(*key[2:], one.at_ms, one.name): tables.encode(one) for one in each.latest}:
             yield (REFUSED, day, link, each.requester), latest

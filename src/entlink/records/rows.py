@@ -22,6 +22,8 @@ OPEN, LAPSED, FINISHED = range(3)
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
 """The first five are in the order of `Figures`."""
 _MAX_WAIT_US = 1 << 40
+_REPORTED_WITHIN_MS = 1000
+"""The allowance for a standing order's admission, and for the news of its last sets."""
 
 
 class _Request(Struct, array_like=True):
@@ -182,7 +184,14 @@ def _periods_due(record: Record, outcome: Outcome, reason: Reason | None) -> int
     if outcome in ("fulfilled", "failed") and reason is not Reason.CANCELLED:
         return ordered
     had = max(periods_served(record), *(cursor.period for cursor in record.cursors))
-    return 0 if outcome == "refused" else min(ordered, had)
+    past = periods_past(record.ticket.terms, record.decided_after_us // 1000)
+    return 0 if outcome == "refused" else min(ordered, max(had, past))
+
+
+def periods_past(terms: Terms, age_ms: int) -> int:
+    """So many are surely over at this age of a standing order, whether or not it got any pair."""
+    since_ms = age_ms - (terms.start_ms or 0) - _REPORTED_WITHIN_MS
+    return min(max(int(since_ms // (terms.period_ms or 1)) - 2, 0), terms.periods or 0)
 
 
 def joined(old: Row, new: Row) -> Row:

@@ -19,13 +19,12 @@ from entlink.records.stretches import widened
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, WINDOWS, Entries, Note, NoteKey
 from entlink.records.urls import without_password
 from entlink.wire.queries import Party
+from entlink.wire.recording import RECENT_REFUSALS
 from entlink.wire.records import STAMP_BITS
 from entlink.wire.usage import HOUR_MS, HOURS_A_DAY
 
 _KEPT_RUNS = 1000
 _REMEMBERED_NOTES = 8000
-RECENT_REFUSALS = 8
-"""So many of each kind are kept for each day."""
 
 
 class _Memory:

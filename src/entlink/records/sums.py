@@ -9,7 +9,8 @@ from typing import Any, Literal, NamedTuple
 
 from msgspec import msgpack
 
-from entlink.records import frozen, tables
+from entlink.model.names import MADE_UP
+from entlink.records import frozen, legs, tables
 from entlink.records.ahead import ReadAhead
 from entlink.records.coverage import Known
 from entlink.records.database import Database, StoreError, marks
@@ -37,13 +38,16 @@ _BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
     " ".join(f"WHEN wait_us <= {edge * 1000} THEN '{edge}'" for edge in WAIT_EDGES_MS),
     WAIT_BUCKETS[-1],
 )
+_LEG = "CASE WHEN name LIKE ? THEN name ELSE '' END"
+_LEG_NAMES = f"%{MADE_UP}g%.%-%"
+"""As the library makes them up. Each leg is summed apart, so that its group can count once."""
 _GROUPS = f"""
     SELECT {GROUPED}, {{}}, superseded = 0 AND outcome <> 'refused' {{}},
-        CASE WHEN opened IN {{}} THEN opened ELSE {_OTHERS} END,
+        CASE WHEN opened IN {{}} THEN opened ELSE {_OTHERS} END, {{}},
         count(*), sum(seal - {SUMMED.replace(",", " -")}), max(wait_us),
         sum(CASE WHEN phase = {FINISHED} THEN 1 ELSE 0 END),
         {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}, link
-    FROM orders WHERE {{}} GROUP BY link, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12
+    FROM orders WHERE {{}} GROUP BY link, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13
 """
 
 
@@ -139,7 +143,8 @@ def _of_rows(
             f"AND NOT (admitted_ms = 0 AND counted IN (?, ?) AND opened IN {marks(len(finished))})"
         )
         values = [b"", tables.encode(NOTHING), *finished]
-    waits = _BUCKET if part == "levels" else "CAST('' AS text)"
+    waits, leg = (_BUCKET, _LEG) if part == "levels" else 2 * ("CAST('' AS text)",)
+    values += [*apart, _LEG_NAMES] if part == "levels" else apart
 
     def fetch(links: Sequence[str]) -> Iterator[tuple[str, Any]]:
         # Without the bounds, PostgreSQL may read the whole hour.
@@ -147,16 +152,18 @@ def _of_rows(
         chosen = hour, min(links), max(links), *links
         groups = []
         for condition, ranges in [("true", [])] if stamps is None else frozen.among(stamps):
-            sql = _GROUPS.format(waits, only, marks(len(apart)), f"{where} AND {condition}")
-            groups += db.run(sql, *values, *apart, *chosen, *ranges)
+            sql = _GROUPS.format(waits, only, marks(len(apart)), leg, f"{where} AND {condition}")
+            groups += db.run(sql, *values, *chosen, *ranges)
         db.check_whole(tables.ORDERS, where, *chosen)
         return ((group[-1], group[:-1]) for group in groups)
 
     is_special = finished or apart or stamps is not None
-    for group in (ReadAhead(db) if is_special else source).rows(part, link, fetch, hour):
+    groups = (ReadAhead(db) if is_special else source).rows(part, link, fetch, hour)
+    spare = legs.spare((group[12], *group[5:7]) for group in groups if group[12] and group[10])
+    for group in groups:
         account, (outcome, reason, counted, _, bucket, is_billed, stamp) = group[:5], group[5:12]
-        count, seals, longest_us, filed = group[12:16]
-        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[16:]
+        name, count, seals, longest_us, filed = group[12:17]
+        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[17:]
         if seals != count * seal_of(group[:9]):
             raise StoreError(db.place, "some rows do not match their checksums", is_damage=True)
         progress, sums = found.setdefault(stamp, _nothing())
@@ -169,6 +176,8 @@ def _of_rows(
         if counted:  # The old sheet has this much, and names no IDs.
             amount = tuple(-count * each for each in msgpack.decode(counted))
             sums.usage.append(((account[0], account[1], NOBODY, account[3], NOBODY), amount))
+        if name in spare:
+            continue
         label = f"failed:{reason}" if outcome.startswith("failed") else outcome
         counts = {label: count, "periods_due": due, "periods_served": served}
         if bucket:
@@ -278,8 +287,9 @@ def of_hour(source: ReadAhead, hour: int, link: str, part: Part = "levels") -> t
             if kind == HOLDS:
                 noted.usage.append((key, Figures(held_us=value[1], qubits_untimed=-value[0])))
             elif kind == REFUSALS:
-                node, app, app_id, label = key
-                noted.levels.append(((node, app, app_id, "", NOBODY), {label: value}))
+                node, app, app_id, label, *receiver = key
+                account = node, app, app_id, "".join(receiver), NOBODY
+                noted.levels.append((account, {label: value}))
             elif kind == SHEET and tuple(value[1]) != NOTHING:
                 node, _, app = key[0].partition("/")
                 noted.usage.append(((node, app, NOBODY, key[1], NOBODY), tuple(value[1])))

@@ -22,7 +22,7 @@ KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN, WINDOWS, COUNTED = range(8)
 
     KNOWN     a link's `Known`, with no hour
     HOLDS     by process: (account) -> (qubits, microseconds)
-    REFUSALS  by process: (requester's account, label) -> count
+    REFUSALS  by process: (requester's account, label, receiver if it is known) -> count
     REFUSED   by day and requester: (ID, label, time, name) -> a `RefusedOrder`, only the newest
     SHEET     an old release's usage: (requester, receiver, part) -> (version, amount)
     FROZEN    the sums of pruned rows: an unsettled order's stamp -> (how far on it was, `Sums`),

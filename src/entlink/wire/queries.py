@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.orders import Cause, LimitName, Quote, Reason, Terms
 from entlink.model.windows import Window
 
 FIRST_HOUR, END_HOUR = -24 << 24, 24 << 24
@@ -248,6 +248,8 @@ class Setbacks(Struct):
     """Without `recent`, it may be only the first hour of the last day."""
     recent: list[Refusal] = []
     """The newest first. A failed order has the time and the chance of its admission."""
+    limit: LimitName | None = None
+    app_id: int = 0
 
 
 class RefusalsAnswer(_Message):
@@ -295,12 +297,14 @@ class ServiceLevel(Struct):
     unconfirmed: int
     running: int
     refused_by: dict[str, int]
-    """By `REASON` or `REASON:CAUSE`."""
+    """By `REASON`, `REASON:CAUSE` or `REASON:LIMIT`."""
     failed_by: dict[str, int]
     periods_due: int
     """Those of standing orders, without any that lie ahead or that a cancel gave up."""
     periods_served: int
     waits: Waits | None
+    app_id: int = 0
+    """As in a bill, if the question asked for applications apart."""
 
 
 class LevelsAnswer(_Message):

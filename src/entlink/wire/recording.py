@@ -22,7 +22,7 @@ import msgspec
 from msgspec import Struct, field, msgpack
 
 from entlink.model.milestones import Reach
-from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.orders import Cause, LimitName, Quote, Reason, Terms
 from entlink.model.time import NEVER
 from entlink.model.windows import Window
 from entlink.wire.records import Counts, Record
@@ -60,6 +60,10 @@ class HoldTotal(Struct, frozen=True, array_like=True):
     held_us: int
 
 
+RECENT_REFUSALS = 8
+"""A store keeps so many of each kind by name for each day."""
+
+
 class RefusedOrder(Struct, frozen=True, array_like=True):
     name: str
     receiver: str
@@ -84,7 +88,10 @@ class RefusalTotal(Struct, frozen=True, array_like=True):
     cause: Cause | None
     count: int
     latest: list[RefusedOrder]
-    """A few of those since the last report. Keep the newest few of each kind."""
+    """The last `RECENT_REFUSALS` since the last report."""
+    limit: LimitName | None = None
+    receiver: str = ""
+    """It is empty if that is not known. This and the `limit` belong to the key."""
 
 
 class Totals(Struct, frozen=True, array_like=True, tag=True):

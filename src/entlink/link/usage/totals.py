@@ -10,19 +10,20 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from entlink.link.hardware.qubits import Hold
-from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.orders import Cause, LimitName, Quote, Reason
 from entlink.model.time import MS, NEVER, US
-from entlink.wire.recording import HoldTotal, RefusalTotal, RefusedOrder, Totals
+from entlink.wire.recording import RECENT_REFUSALS, HoldTotal, RefusalTotal, RefusedOrder, Totals
 from entlink.wire.records import Ticket
 from entlink.wire.usage import HOUR_MS
 
 MAX_TOTALS = 4096
 """Past this, the totals start again under a new number, as after a restart."""
-_EXAMPLES = 4
+_MAX_RECEIVERS = 16
+"""An application's refusals on a link are counted apart for so many, as it may name any."""
 
 _HoldKey = tuple[str, int, str, int, str, int]
-_Kind = tuple[str, str, int, Reason | None, Cause | None]
-_RefusalKey = tuple[str, int, str, int, Reason, Cause | None]
+_Kind = tuple[str, str, int, Reason | None, Cause | None, LimitName | None, str]
+"""A link, a flow and its ID, why it was refused, and the receiver."""
 
 
 @dataclass(slots=True)
@@ -30,7 +31,9 @@ class Refusals:
     """Those of one kind in the last few seconds."""
 
     first_at: int
-    latest: deque[tuple[Ticket, Quote, int]] = field(default_factory=partial(deque, (), _EXAMPLES))
+    latest: deque[tuple[Ticket, Quote, int]] = field(
+        default_factory=partial(deque, (), RECENT_REFUSALS)
+    )
     count: int = 0
 
 
@@ -39,7 +42,8 @@ class RunningTotals:
         self._new_run = new_run
         self._run = 0
         self._holds: dict[_HoldKey, tuple[int, int]] = {}  # qubits and nanoseconds
-        self._refusals: dict[_RefusalKey, int] = {}
+        self._refusals: dict[tuple[int, _Kind], int] = {}  # by hour
+        self._receivers: dict[tuple[str, str], set[str]] = {}  # by link and flow
         self._new_holds: dict[_HoldKey, None] = {}
         self._new_refusals: dict[_Kind, Refusals] = {}
 
@@ -62,8 +66,16 @@ class RunningTotals:
         self._holds[key], self._new_holds[key] = (qubits + count, total_ns + held_ns), None
 
     def refused(self, link: str, flow: str, ticket: Ticket, quote: Quote, now: int) -> None:
-        kind = link, flow, ticket.app_id, quote.reason, quote.cause
-        self.count_refusals(kind, 1, now).latest.append((ticket, quote, now))
+        kind = link, flow, ticket.app_id, quote.reason, quote.cause, quote.limit, ticket.receiver
+        refusals = self._new_refusals.get(kind) or self.count_refusals(self._bounded(kind), 0, now)
+        refusals.count += 1
+        refusals.latest.append((ticket, quote, now))
+
+    def _bounded(self, kind: _Kind) -> _Kind:
+        receivers = self._receivers.setdefault(kind[:2], set())
+        if len(receivers) < _MAX_RECEIVERS:
+            receivers.add(kind[-1])
+        return kind if kind[-1] in receivers else (*kind[:-1], "")
 
     def count_refusals(self, kind: _Kind, count: int, now: int) -> Refusals:
         if not (refusals := self._new_refusals.get(kind)):
@@ -87,23 +99,26 @@ class RunningTotals:
         for held in self._new_holds:
             qubits, held_ns = self._holds[held]
             news.holds.append(HoldTotal(*held, qubits, held_ns // US))
-        for (link, flow, app_id, reason, cause), new in self._new_refusals.items():
+        for kind, new in self._new_refusals.items():
+            link, flow, app_id, reason, cause, limit, receiver = kind
             assert reason is not None
             offset_ns = offset_of(link)
             latest = [
                 RefusedOrder(t.name, t.receiver, t.terms, quote, (at + offset_ns) // MS)
                 for t, quote, at in new.latest
             ]
-            key = link, (new.first_at + offset_ns) // MS // HOUR_MS, flow, app_id, reason, cause
-            count = self._refusals[key] = self._refusals.get(key, 0) + new.count
-            news.refusals.append(RefusalTotal(*key, count, latest))
+            hour = (new.first_at + offset_ns) // MS // HOUR_MS
+            count = self._refusals[hour, kind] = self._refusals.get((hour, kind), 0) + new.count
+            who, why = (flow, app_id), (reason, cause)
+            total = RefusalTotal(link, hour, *who, *why, count, latest, limit, receiver)
+            news.refusals.append(total)
             if count_refusals:
-                count_refusals(*key[:2], self._run, new.count)
+                count_refusals(link, hour, self._run, new.count)
         self._new_holds, self._new_refusals = {}, {}
         if len(self._holds) + len(self._refusals) > MAX_TOTALS:
             self.clear()
         return news
 
     def clear(self) -> None:
-        self._run, self._holds, self._refusals = 0, {}, {}
+        self._run, self._holds, self._refusals, self._receivers = 0, {}, {}, {}
         self._new_holds, self._new_refusals = {}, {}

@@ -5,7 +5,7 @@ import { clock, duration, number, percent, plural } from "./numbers.js";
 
 const MAX_ROWS = 500;
 
-const why = ({ reason, cause }) => (cause ? `${reason}/${cause}` : (reason ?? "no reason given"));
+const why = ({ reason, cause, limit }) => (cause ? `${reason}/${limit ?? cause}` : (reason ?? "no reason given"));
 const scroller = (id) => byId(id).querySelector(".scroll");
 const setbacks = new SteadyList(scroller("setbacks"), (g) => [g.node, g.app, g.link, g.outcome, why(g)].join());
 const events = new SteadyList(scroller("events"), (e) => [e.time_s, e.subject, e.kind].join());

@@ -139,13 +139,13 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         end.far_holds.expect_more(max(map(hold_ns_of, stored)), now)
     elif is_draining:
         report.far_qubits, report.far_standing_qubits = end.far_holds.count(now)
-    for (app, outcome, reason, cause), series in link.tally.setbacks.items():
+    for (app, outcome, reason, cause, limit), series in link.tally.setbacks.items():
         recent = [
             Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)
             for ticket, chance, at, _ in link.tally.list_latest(series, now, each=detailed)
         ]
         receivers = sorted({noted.ticket.receiver for noted in series.recent})
-        kind = Setbacks(app, outcome, reason, series.count, recent, cause, receivers)
+        kind = Setbacks(app, outcome, reason, series.count, recent, cause, receivers, limit)
         report.setbacks.append(kind)
         counter = f"{outcome}:{reason}"
         report.counters[counter] = report.counters.get(counter, 0) + series.count

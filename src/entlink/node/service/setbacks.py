@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
-from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.orders import Cause, LimitName, Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
 from entlink.wire.client_messages import Refused
@@ -17,8 +17,8 @@ MAX_KINDS = 512
 _RECENT_OF_A_KIND = 16
 _IDLE_AFTER_NS = 300 * SECOND
 
-Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None]
-"""An application, an outcome, its reason, and the cause behind that."""
+Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None, LimitName | None]
+"""An application, an outcome, its reason, the cause behind that, and any limit that it met."""
 
 
 class Refusal(NamedTuple):

@@ -134,14 +134,14 @@ class Tally:
             spell = self._present_spell(now) or new
             self._spell = new._replace(began_at=spell.began_at, refusals=spell.refusals + 1)
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
-        kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
+        why = quote.reason, quote.cause, quote.limit
+        kind: Kind = connection.app, "refused" if is_heard else "failed", *why
         refused_at = connection.clock.at_least(now + US)
-        if (flow := ticket.name.rpartition("/")[0]) not in self._refusals:
-            self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
+        flow = ticket.name.rpartition("/")[0]
         refusal = Refusal(
             ticket.terms, answer, connection.client, refused_at, submitted, ticket.app_id
         )
-        self._room.put(self._refusals[flow], ticket.name, refusal, now)
+        self._remember(flow, ticket.name, refusal, now)
         self._oldest_at = min(self._oldest_at, now)
         if not is_counted and ticket.waited_us is None:
             self._totals.refused(self._link, flow, ticket, quote, now)
@@ -156,10 +156,10 @@ class Tally:
         may_name_an_order = why.reason is Reason.ID_IN_USE or (last and last.submitted is None)
         if not may_name_an_order:
             noted = noted._replace(submitted=last and last.submitted)
-            self._refusals.setdefault(flow, Recent(_REMEMBERED_REFUSALS)).put(name, noted, now)
+            self._remember(flow, name, noted, now)
         self._oldest_at = min(self._oldest_at, now)
         self._totals.refused(self._link, flow, ticket, why, now)
-        kind: Kind = connection.app, "refused", why.reason, why.cause
+        kind: Kind = connection.app, "refused", why.reason, why.cause, why.limit
         self._note(kind, NotedSetback(ticket, why.chance, now, noted))
 
     def _may_be_at_peer(
@@ -169,6 +169,11 @@ class Tally:
         is_resent = submitted is not None and submitted < connection.greeted_at
         is_unsure = is_resent and not self._end.book.had_all_at_removal
         return is_unsure and quote.reason is Reason.NO_SUCH_LINK
+
+    def _remember(self, flow: str, name: str, refusal: Refusal, now: int) -> None:
+        if flow not in self._refusals:
+            self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
+        self._room.put(self._refusals[flow], name, refusal, now)
 
     def _may_lack(self, name: str, now: int, *, is_cut_off: bool) -> bool:
         """Whether there may be an order of this name that this end cannot answer for."""
@@ -182,9 +187,10 @@ class Tally:
         self, connection: ClientConnection, ticket: Ticket, orders: int, now: int
     ) -> None:
         """Before this one, the client has itself refused so many orders for `cpu`."""
-        why = Reason.OVERLOADED, Cause.CPU
+        why = Reason.OVERLOADED, Cause.CPU, None
         self._series((connection.app, "refused", *why), now).count += orders
-        self._totals.count_refusals((self._link, connection.flow, ticket.app_id, *why), orders, now)
+        kind = self._link, connection.flow, ticket.app_id, *why, ""
+        self._totals.count_refusals(kind, orders, now)
 
     def refusal_of(self, name: str) -> Refusal | None:
         refusals = self._refusals.get(name.rpartition("/")[0])
@@ -223,7 +229,7 @@ class Tally:
             ):  # counted
                 noted = NotedSetback(ticket, record.chance, now, None)
                 self._oldest_at = min(self._oldest_at, now)
-                self._note((app, "failed", verdict.reason, None), noted)
+                self._note((app, "failed", verdict.reason, None, None), noted)
                 if not verdict.refused and verdict.reason is not Reason.CANCELLED:
                     is_luck = ticket.terms.round is not None and verdict.reason in _BAD_LUCK
                     self.counters["rounds_missed" if is_luck else "broken"] += 1

@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.orders import Cause, LimitName, Reason, Terms
 from entlink.model.physics import Measurements
 from entlink.wire.client_messages.events import BaseEvent, LinkState, Status
 
@@ -38,6 +38,8 @@ class Setbacks(Struct):
     cause: Cause | None = None
     receivers: list[str] = []
     """The applications that the latest 16 of these orders were meant for."""
+    limit: LimitName | None = None
+    """The operator's limit that refused them, if one did."""
 
 
 Disagreement = Literal["wire_version", "own_files_old", "its_files_old"]

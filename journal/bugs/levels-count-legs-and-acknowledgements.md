@@ -1,0 +1,15 @@
+# Service levels counted legs and acknowledgements
+
+**Found by.** Independent tests on real processes.
+
+**How it showed.** An array that got every reading showed 80% failed. A standing order that missed 100 periods in an outage showed "21 of 21" served.
+
+**Cause.** Each leg is an order with a row. The periods due ended with the last acknowledgement, and no client acknowledges a period without pairs.
+
+**Fix.** The query that sums an hour keeps the library's legs apart, and only each group's best leg on the link counts. A cancelled standing order's periods run until its verdict, and a running one's until its link's last mark. Both leave out a second and two periods, so that a sound order misses none.
+
+A flag from the holder could not mark a spare leg, as it does not know at a round's end whether the group will succeed.
+
+**What is left.** A group whose legs were admitted in two hours counts in both. Sums that 0.6.0 has stored keep their figures.
+
+**Test.** tests/virtual/test_true_reports.py.
