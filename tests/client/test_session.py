@@ -141,6 +141,7 @@ def test_a_rejected_session_closes_and_fails_its_orders(answer):
         ({"terms": Terms("measure", 1, 0.9, 200, together=True)}, "only to stored pairs"),
         ({"peer": "b c"}, "a name of 1 to 64 letters, .* at `peer`"),
         ({"id": "a/b"}, "an ID of 1 to 64 letters, .* at `id`"),
+        ({"window": "a b"}, "an ID of 1 to 64 letters, .* at `window`"),
         ({"bases": ()}, "bases"),
         ({"bases": (Basis(weight=0),)}, "weight"),
         ({"bases": (Basis(weight=1e308),) * 2}, "weight"),

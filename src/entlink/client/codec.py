@@ -24,6 +24,7 @@ _FORMS = {
     NAME_PATTERN: "a name of 1 to 64 letters, digits, `_` or `-`",
     ORDER_ID_PATTERN: _ID_FORM,
     CLIENT_PATTERN: _ID_FORM,
+    rf"{CLIENT_PATTERN}|^\Z": _ID_FORM,
 }
 _PLAIN = frozenset([str, int, float, bool, type(None)])
 

@@ -397,7 +397,7 @@ class Fleet:
         self._backoff_ns[part], self._restart_at[part] = backoff_ns, linux.now_ns() + backoff_ns
         is_replaced = not death.status and os.path.exists(self.layout.successor(part))
         if not (is_replaced or os.path.exists(self.layout.hold(part, "stopped"))):
-            log.warning("%s; restarting it", death)
+            log.log(logging.WARNING if death.status else logging.INFO, "%s; restarting it", death)
 
     def _retire(self, death: Death) -> None:
         """Only a reload can bring the files that let a replaced part start again."""
