@@ -21,4 +21,5 @@ The options were compared on paper, against the cases that each must get right. 
 
 **Wrong guesses.** Each closed window's backlog first went on paying at its own rate. A test on real processes reserved a window for each small order, so dozens paid at once, and it got 76%. The plots had only orders that filled their windows.
 The plots first flagged windows that were reserved before their limit. Limits evict nothing, so the check was wrong.
+A backlog first paid at a rate that was fixed when it was charged, beside loans that had the same part. Short and long orders in turn then got 15% for a tenth.
 A time to retry was 3 ms too early after 200 s. That was no drift, as a factor would mend, but the idle lead's cautious reading of the link's clock.

@@ -3,12 +3,14 @@
 import pytest
 
 from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+from entlink.policy.meters import Charge, Meter
 from tests.support.answers import answered, ending, lasting, quote, refusal, started
 from tests.support.virtual import audited, key
 from tests.support.windows import Desk
 from tests.virtual.test_limits import limit
 
-RATE = 200
+RATE, DAY_NS = 200, 86_400 * SECOND
 UPSETS = {
     "follower": [("restart", "b")],
     "lead": [("kill", "a")],
@@ -62,6 +64,24 @@ def test_brief_holds_get_no_more_than_the_limit(window, deadline_ms):
         held_s += 0.06 * 16 * (ending(cluster, terms, window=window) == "fulfilled")
         cluster.run(0.06)
     assert 0.05 < held_s / 20 / 30 < 0.14
+
+
+def test_long_and_short_orders_share_their_windows_part():
+    cluster, pairs = limited(0.1), 0
+    assert Desk(cluster).reserve(pairs_per_s=19.9, qubits=1).windows
+    while cluster.now_s < 101:
+        for terms in key(50, 5100), key(10, 4900):
+            pairs += terms.pairs * (ending(cluster, terms, window="w") == "fulfilled")
+        cluster.run(0.05)
+    assert 0.08 < pairs / RATE / 100 < 0.115
+
+
+def test_a_clock_that_is_set_back_prolongs_nothing():
+    meter = Meter(DAY_NS, 0.1, debt_ns=SECOND, kept={(DAY_NS + 10 * SECOND, None): 0.05})
+    meter.open["o"] = Charge(SECOND, 1, DAY_NS, DAY_NS + 20 * SECOND, is_loan=True)
+    paid_in_ns = meter.paid_in_ns()
+    meter.advance(0)
+    assert meter.paid_in_ns() == paid_in_ns == pytest.approx(25 * SECOND)
 
 
 def test_an_order_is_told_when_its_window_will_have_paid_for_the_last():

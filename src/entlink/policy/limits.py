@@ -76,11 +76,9 @@ def _charge_for(schedule: Schedule, job: Job, now: int) -> Charge:
         cost_ns = max(time_ns, held_ns * (plan.kept_ns <= NEWCOMER_WAITS_NS))
     else:
         cost_ns = plan.cost_ns
-    free = window and schedule.calendar.unclaimed(window, now, job.deadline, is_steady=False)
-    rate = max(free or 0, window.part / 100) if window else 0.0
     since = since if job.starts is None or is_loan else job.starts
     kind = is_loan, plan.is_set, bool(job.group)
-    return Charge(cost_ns, terms.pairs, since, until, window, *kind, rate)
+    return Charge(cost_ns, terms.pairs, since, until, window, *kind)
 
 
 def obstacle(

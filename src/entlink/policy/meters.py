@@ -24,7 +24,7 @@ _GRACE_NS = SECOND
 """A debt that will be paid so soon keeps no order out, and is not worth saving."""
 _UNSURE_NS = 10 * MS
 """A lead that has been idle may read the link's clock so much too early."""
-_TINY = 1e-9
+_TINY, _TRICKLE = 1e-9, 0.01
 
 
 class Payment(NamedTuple):
@@ -46,8 +46,6 @@ class Charge(NamedTuple):
     """Gathering a set takes the link's time, even if no pair of it is delivered."""
     is_deferred: bool = False
     """A group seldom needs all its rounds, so a leg pays only when it ends."""
-    rate: float = 0.0
-    """The part of the link at which its window pays for a short order."""
 
     @property
     def part(self) -> float:
@@ -62,31 +60,55 @@ class Meter:
     open: dict[str, Charge] = field(default_factory=dict)
     kept: dict[tuple[int, Slice | None], float] = field(default_factory=dict)
     """By their ends and windows, the loans of orders that have ended ahead of their pace."""
-    backlogs: dict[Slice, Payment] = field(default_factory=dict)
+    backlogs: dict[Slice, float] = field(default_factory=dict)
+    """In link time."""
     unsaved_ns: float = 0.0
 
     def advance(self, now: int, share: float = 0.0) -> None:
         """A new `share` pays from the last look if it is higher, as its start is not known."""
-        if now < self.at - _GRACE_NS:  # The link has a new clock, which is behind.
-            self.kept = {(end + now - self.at, w): part for (end, w), part in self.kept.items()}
-            self.backlogs, self.at = {}, now
+        if now < self.at - _GRACE_NS:
+            self._set_back(self.at - now)
         self.share = max(self.share, share)
-        if self.debt_ns and now > self.at:
-            paid_ns = sum([rate * (end - at) for at, end, rate in self._rates(self.at, now)])
-            self.debt_ns = max(self.debt_ns - paid_ns, 0)
+        if self.debt_ns or self.backlogs:
+            for until in sorted({min(loan.until, now) for loan in self.loans()} | {now}):
+                self._pay_until(until)
         self.at, self.share = max(now, self.at), share or self.share
         self.kept = {key: part for key, part in self.kept.items() if key[0] > now}
-        self.backlogs = {w: each for w, each in self.backlogs.items() if each.until > now}
+
+    def _pay_until(self, until: int) -> None:
+        """No loan ends before that time."""
+        if until <= self.at or not (self.debt_ns or self.backlogs):
+            return
+        paid_ns = sum([rate * (end - at) for at, end, rate in self._rates(until)])
+        self.debt_ns = max(self.debt_ns - paid_ns, 0)
+        left = ((w, part * (ends - until)) for part, ends, w in self.backlog_payments())
+        self.backlogs, self.at = {w: ns for w, ns in left if w and ns > 0}, until
+
+    def _set_back(self, by_ns: int) -> None:
+        """The link has a new clock, which is behind the last."""
+        self.kept = {(end - by_ns, window): part for (end, window), part in self.kept.items()}
+        for name, each in self.open.items():
+            self.open[name] = each._replace(since=each.since - by_ns, until=each.until - by_ns)
+        self.at -= by_ns
+
+    def backlog_payments(self) -> list[Payment]:
+        """Each backlog gets what its window's loans leave."""
+        loans, found = self.loans() if self.backlogs else [], []
+        for window, backlog_ns in self.backlogs.items():
+            part = window.part - sum([loan.part for loan in loans if loan.window is window])
+            part = max(part, window.part * _TRICKLE)
+            found.append(Payment(part, self.at + int(backlog_ns / part), window))
+        return found
 
     def loans(self) -> list[Payment]:
         charges = (each for each in self.open.values() if each.is_loan and each.until > self.at)
         loans = [Payment(each.part, each.until, each.window) for each in charges]
-        return loans + [Payment(part, *key) for key, part in self.kept.items()]
+        return loans + [Payment(part, *key) for key, part in self.kept.items() if key[0] > self.at]
 
     def paid_in_ns(self) -> float:
         """How long the debt will take."""
         left_ns = self.debt_ns
-        for at, end, rate in self._rates(self.at, NEVER) if left_ns else ():
+        for at, end, rate in self._rates(NEVER) if left_ns else ():
             if left_ns <= rate * (end - at):
                 return at - self.at + left_ns / rate
             left_ns -= rate * (end - at)
@@ -96,16 +118,13 @@ class Meter:
         """Add a short order's cost, or take one off."""
         if (window := charge.window) is None:
             self.debt_ns = max(self.debt_ns + cost_ns, 0)
-            return
-        part, until, _ = self.backlogs.get(window) or (0.0, self.at, None)
-        left_ns = max(part * (until - self.at) + cost_ns, 0)
-        self.backlogs[window] = Payment(charge.rate, self.at + int(left_ns / charge.rate), window)
+        else:
+            self.backlogs[window] = max(self.backlogs.get(window, 0) + cost_ns, 0)
 
     def take_over(self, charge: Charge, open: Collection[Slice]) -> None:
         """The backlogs of closed windows go into that of the charge, or all would pay at once."""
         for window in [each for each in self.backlogs if each not in open]:
-            part, until, _ = self.backlogs.pop(window)
-            self.owe(part * (until - self.at), charge)
+            self.owe(self.backlogs.pop(window), charge)
 
     def keep(self, time_ns: float, until: int, window: Slice | None) -> None:
         """The end is rounded down by up to an eighth of the time left, so that few are kept."""
@@ -114,14 +133,14 @@ class Meter:
             part = self.kept.get((until, window), 0) + time_ns / (until - self.at)
             self.kept[until, window] = part
 
-    def _rates(self, since: int, until: int) -> list[tuple[int, int, float]]:
-        """Each stretch of that time, with the part of the link that is left for the debt."""
-        payments = sorted(each[1::-1] for each in (*self.loans(), *self.backlogs.values()))
-        rate, rates = self.share - sum([part for _, part in payments]), []
+    def _rates(self, until: int) -> list[tuple[int, int, float]]:
+        """Each stretch until then, with the part of the link that is left for the debt."""
+        payments = sorted(each[1::-1] for each in (*self.loans(), *self.backlog_payments()))
+        since, rate, rates = self.at, self.share - sum([part for _, part in payments]), []
         for (at, part), (end, _) in pairwise([(since, 0.0), *payments, (NEVER, 0.0)]):
             rate += part
-            if max(at, since) < min(end, until):
-                rates.append((max(at, since), min(end, until), rate if rate > _TINY else 0.0))
+            if at < min(end, until):
+                rates.append((at, min(end, until), rate if rate > _TINY else 0.0))
         return rates
 
 
@@ -167,14 +186,13 @@ class Meters:
             own += part * (paid_by is window)
             elsewhere += part * (paid_by not in open)
         beside = max(job.max_share - sum([w.part for w in open if w.flow == job.flow]), 0)
-        backlogs = (each for w, each in meter.backlogs.items() if w is window or w not in open)
-        backlog_ns = sum([each.part * (each.until - now) for each in backlogs])
+        backlog_ns = sum([ns for w, ns in meter.backlogs.items() if w is window or w not in open])
         return own + max(elsewhere - beside, 0), backlog_ns
 
     def next_paid_ns(self, job: Job, now: int) -> int:
         """How soon a loan or a backlog of the job's application will be paid, or `NEVER`."""
         meter = self._read(job, now)
-        payments = (*meter.loans(), *meter.backlogs.values()) if meter else ()
+        payments = (*meter.loans(), *meter.backlog_payments()) if meter else ()
         return min([each.until - now + _UNSURE_NS for each in payments], default=NEVER)
 
     def charge(
@@ -229,7 +247,7 @@ class Meters:
         short = (c for c in meter.open.values() if not (c.is_loan or c.is_deferred or c.window))
         debt_ns, loans = max(meter.debt_ns - sum([c.cost_ns for c in short]), 0), dict[int, float]()
         payments = [(end, part) for (end, _), part in meter.kept.items()]
-        for end, part in payments + [each[1::-1] for each in meter.backlogs.values()]:
+        for end, part in payments + [each[1::-1] for each in meter.backlog_payments()]:
             loans[end] = loans.get(end, 0) + part
         reading = MeterReading(*owner, meter.at, meter.share, debt_ns, tuple(loans.items()))
         if reading.paid_by - meter.at < _GRACE_NS:
