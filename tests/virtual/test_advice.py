@@ -100,6 +100,12 @@ def test_a_busy_link_names_no_time_to_retry_what_an_idle_one_refuses_for_good(te
     assert (busy.cause, busy.retry_after_ms) == (Cause.RESERVE, None)
 
 
+def test_offers_allow_for_the_pairs_that_an_idle_link_keeps_ready():
+    cluster = started(lasting(decay_ms=5000))
+    answered(cluster, Terms("keep", 6, 0.8, 400, True, 5), receiver="key")
+    assert offers_get_in(cluster, Terms("keep", 20, 0.8, 200, True, 60))
+
+
 def test_an_order_that_only_its_window_can_take_waits_for_that_windows_orders():
     cluster, terms = started(), key(7200, 60_000)
     limit(cluster, "a", max_share=0.65)

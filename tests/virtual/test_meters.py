@@ -76,6 +76,21 @@ def test_long_and_short_orders_share_their_windows_part():
     assert 0.08 < pairs / RATE / 100 < 0.115
 
 
+def test_a_windows_urgent_order_goes_before_its_backlog():
+    cluster = limited(0.2)
+    assert Desk(cluster).reserve(pairs_per_s=39.9, qubits=4).windows
+    assert refusal(cluster, key(300, 3000)) is None  # Nothing more gets in outside the window.
+    for terms in key(100, 4900), key(20, 1000):
+        assert refusal(cluster, terms, window="w") is None
+    assert limit_of(refusal(cluster, key(30, 1000), window="w")) == "max_share"
+
+
+def test_a_standing_order_pays_only_until_its_last_period():
+    cluster = limited(0.2)
+    for _ in range(8):
+        assert ending(cluster, Terms.standing(4, 0.8, 300, 2)) == "fulfilled"
+
+
 def test_a_clock_that_is_set_back_prolongs_nothing():
     meter = Meter(DAY_NS, 0.1, debt_ns=SECOND, kept={(DAY_NS + 10 * SECOND, None): 0.05})
     meter.open["o"] = Charge(SECOND, 1, DAY_NS, DAY_NS + 20 * SECOND, is_loan=True)

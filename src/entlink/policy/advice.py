@@ -209,7 +209,7 @@ class Advice:
         schedule = self._schedule
         is_bound = job.limits or schedule.slices.all or schedule.bookings.lines or schedule.rate < 1
         is_held = schedule.held.by_half and schedule.queue.holds(now)
-        return schedule.is_idle and not (is_bound or is_held)
+        return schedule.is_idle and not (is_bound or is_held or schedule.warmth.cutoff_ns)
 
     def _standing_search(
         self, job: Job, quote: Quote, is_of_the_terms: bool, now: int

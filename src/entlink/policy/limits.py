@@ -65,7 +65,8 @@ def _charge_for(schedule: Schedule, job: Job, now: int) -> Charge:
     terms, window, since = job.terms, job.window, min(job.submitted, now)
     until = since + max(terms.deadline_ns - job.early_ns, 1)
     if terms.periods:
-        cost_ns = schedule.demand_of(job, now).part * terms.deadline_ns
+        until = since + terms.start_ns + terms.period_ns * terms.periods
+        cost_ns = schedule.demand_of(job, now).part * (until - since)
         return Charge(cost_ns, terms.pairs * terms.periods, since, until, window, is_loan=True)
     plan, is_loan = schedule.plan(job, TIGHT), is_long(terms) and not job.group
     time_ns, held_ns = plan.alone.time[0], plan.cost_ns - plan.alone.time[0]

@@ -24,6 +24,7 @@ _GRACE_NS = SECOND
 """A debt that will be paid so soon keeps no order out, and is not worth saving."""
 _UNSURE_NS = 10 * MS
 """A lead that has been idle may read the link's clock so much too early."""
+_DUE_STEP_NS = 50 * MS
 _TINY, _TRICKLE = 1e-9, 0.01
 
 
@@ -52,6 +53,37 @@ class Charge(NamedTuple):
         return self.cost_ns / (self.until - self.since) if self.is_loan else 0.0
 
 
+class Backlog:
+    """The link time that a window's short orders would still need of it, the earliest first."""
+
+    def __init__(self) -> None:
+        self._by_due: dict[int, float] = {}
+
+    @property
+    def total_ns(self) -> float:
+        return sum(self._by_due.values())
+
+    def add(self, time_ns: float, due: int) -> None:
+        due -= due % _DUE_STEP_NS
+        self._by_due[due] = max(self._by_due.get(due, 0) + time_ns, 0)
+
+    def pay(self, time_ns: float) -> None:
+        left = {}
+        for due, owed_ns in sorted(self._by_due.items()):
+            if owed_ns > time_ns:
+                left[due] = owed_ns - time_ns
+            time_ns = max(time_ns - owed_ns, 0)
+        self._by_due = left
+
+    def before_ns(self, deadline: int, part: float) -> float:
+        """How much must go before an order with that deadline, if all are to be in time."""
+        so_far = most = 0.0
+        for due, owed_ns in sorted(self._by_due.items()):
+            so_far += owed_ns
+            most = max(most, so_far - part * max(due - deadline, 0))
+        return most
+
+
 @dataclass(slots=True)
 class Meter:
     at: int
@@ -60,8 +92,7 @@ class Meter:
     open: dict[str, Charge] = field(default_factory=dict)
     kept: dict[tuple[int, Slice | None], float] = field(default_factory=dict)
     """By their ends and windows, the loans of orders that have ended ahead of their pace."""
-    backlogs: dict[Slice, float] = field(default_factory=dict)
-    """In link time."""
+    backlogs: dict[Slice, Backlog] = field(default_factory=dict)
     unsaved_ns: float = 0.0
 
     def advance(self, now: int, share: float = 0.0) -> None:
@@ -81,24 +112,25 @@ class Meter:
             return
         paid_ns = sum([rate * (end - at) for at, end, rate in self._rates(until)])
         self.debt_ns = max(self.debt_ns - paid_ns, 0)
-        left = ((w, part * (ends - until)) for part, ends, w in self.backlog_payments())
-        self.backlogs, self.at = {w: ns for w, ns in left if w and ns > 0}, until
+        for window, backlog in self.backlogs.items():
+            backlog.pay(self.left_of(window) * (until - self.at))
+        self.backlogs, self.at = {w: b for w, b in self.backlogs.items() if b.total_ns}, until
 
     def _set_back(self, by_ns: int) -> None:
         """The link has a new clock, which is behind the last."""
         self.kept = {(end - by_ns, window): part for (end, window), part in self.kept.items()}
         for name, each in self.open.items():
             self.open[name] = each._replace(since=each.since - by_ns, until=each.until - by_ns)
-        self.at -= by_ns
+        self.backlogs, self.at = {}, self.at - by_ns
+
+    def left_of(self, window: Slice) -> float:
+        """The part of the link that the window's loans leave for its backlog."""
+        part = window.part - sum([loan.part for loan in self.loans() if loan.window is window])
+        return max(part, window.part * _TRICKLE)
 
     def backlog_payments(self) -> list[Payment]:
-        """Each backlog gets what its window's loans leave."""
-        loans, found = self.loans() if self.backlogs else [], []
-        for window, backlog_ns in self.backlogs.items():
-            part = window.part - sum([loan.part for loan in loans if loan.window is window])
-            part = max(part, window.part * _TRICKLE)
-            found.append(Payment(part, self.at + int(backlog_ns / part), window))
-        return found
+        parts = ((self.left_of(w), each.total_ns, w) for w, each in self.backlogs.items())
+        return [Payment(part, self.at + int(ns / part), window) for part, ns, window in parts]
 
     def loans(self) -> list[Payment]:
         charges = (each for each in self.open.values() if each.is_loan and each.until > self.at)
@@ -119,12 +151,12 @@ class Meter:
         if (window := charge.window) is None:
             self.debt_ns = max(self.debt_ns + cost_ns, 0)
         else:
-            self.backlogs[window] = max(self.backlogs.get(window, 0) + cost_ns, 0)
+            self.backlogs.setdefault(window, Backlog()).add(cost_ns, charge.until)
 
     def take_over(self, charge: Charge, open: Collection[Slice]) -> None:
         """The backlogs of closed windows go into that of the charge, or all would pay at once."""
         for window in [each for each in self.backlogs if each not in open]:
-            self.owe(self.backlogs.pop(window), charge)
+            self.owe(self.backlogs.pop(window).total_ns, charge._replace(until=self.at))
 
     def keep(self, time_ns: float, until: int, window: Slice | None) -> None:
         """The end is rounded down by up to an eighth of the time left, so that few are kept."""
@@ -186,7 +218,9 @@ class Meters:
             own += part * (paid_by is window)
             elsewhere += part * (paid_by not in open)
         beside = max(job.max_share - sum([w.part for w in open if w.flow == job.flow]), 0)
-        backlog_ns = sum([ns for w, ns in meter.backlogs.items() if w is window or w not in open])
+        backlog_ns = sum([each.total_ns for w, each in meter.backlogs.items() if w not in open])
+        if backlog := meter.backlogs.get(window):
+            backlog_ns += backlog.before_ns(job.deadline, meter.left_of(window))
         return own + max(elsewhere - beside, 0), backlog_ns
 
     def next_paid_ns(self, job: Job, now: int) -> int:

@@ -32,7 +32,7 @@ def limits_passed(desk: Desk) -> Iterator[Failure]:
         for (since_s, limits), (until_s, _) in pairwise([*history, (math.inf, Limits())]):
             orders = [o for o in desk.admitted if o.step.app == app and since_s <= o.at_s < until_s]
             for order in orders:
-                if _length_ms(order.step.terms) > limits.max_duration_ms:
+                if any(_length_ms(leg.terms) > limits.max_duration_ms for leg in order.orders):
                     yield Failure("limit_passed: duration", f"{order.step} under {limits}")
             earlier = {id for id, each in desk.windows.items() if each.granted_s < since_s}
             orders = [order for order in orders if order.step.window not in earlier]
@@ -76,7 +76,7 @@ def is_far_within_limits(desk: Desk, step: Place) -> bool:
             at_s = order.at_s
     if owed_s > share / 2 * (now_s - at_s) or step.is_group:
         return False
-    if terms.hold_ms > 100 and terms.pairs > share * desk.link.qubits:
+    if terms.hold_ms > 100 and terms.pairs > share * desk.link.qubits / (1 + bool(windows)):
         return False
     pairs = terms.pairs * (terms.periods or 1)
     slower = 1 + math.log(terms.pairs) * terms.together  # Each qubit that waits stops emitting.
