@@ -127,6 +127,18 @@ def test_a_sound_standing_order_that_is_cancelled_has_missed_no_period():
     assert 95 < found.periods_due <= found.periods_served + 1  # One was under way.
 
 
+def test_a_step_of_the_wall_clocks_costs_a_running_standing_order_no_period():
+    cluster = started(stores=1)
+    answered(cluster, Terms.standing(2, 0.8, 100, 1000))
+    cluster.run(5)
+    cluster.recorders[0].skew_s = 300
+    for node in cluster.nodes.values():
+        node.skews_ns.append(300 * 10**9)
+    cluster.run(10)
+    found = level(cluster)
+    assert 100 < found.periods_due <= found.periods_served + 1
+
+
 def test_refusals_for_ever_new_receivers_are_bounded_and_leave_a_selection_incomplete():
     cluster = started(stores=1)
     for number in range(40):

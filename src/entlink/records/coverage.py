@@ -45,6 +45,7 @@ class Latest(Struct, frozen=True, array_like=True, order=True):
     refusals_ms: int = 0
     series: tuple[int, int] = (0, 0)
     """The last series that the end has counted, and its count."""
+    periods: tuple[tuple[int, int], ...] = ()
 
 
 class Asked(Struct, frozen=True):
@@ -115,7 +116,8 @@ class Known(Struct, array_like=True, tag=2):
         refusals_ms = max(
             min(span.refusals_ms, cut_ms), earlier.refusals_ms
         )  # An end estimates it.
-        self.ends[node] = Latest(until_ms, span.is_removed, tuple(span.open), refusals_ms, series)
+        said = span.is_removed, tuple(span.open), refusals_ms, series, span.periods
+        self.ends[node] = Latest(until_ms, *said)
         return self.ends[node]
 
     def note_named(self, series: int, ordinal: int, admitted_ms: int) -> None:

@@ -17,7 +17,7 @@ from entlink.model.time import NEVER
 from entlink.records import counts, listing, sums
 from entlink.records.ahead import ReadAhead
 from entlink.records.coverage import Asked, Known, Proof, certainty
-from entlink.records.rows import NO_HOUR, Row, periods_past
+from entlink.records.rows import NO_HOUR, Row
 from entlink.records.selecting import bookmark, is_in, links_in, place_of
 from entlink.records.store import Store
 from entlink.records.sums import LONGEST_WAIT, Sums
@@ -131,14 +131,13 @@ class Reading:
         self, link: str, per: Per
     ) -> Iterator[tuple[tuple[str, int, int], sums.Account, dict[str, int]]]:
         """The row of a running standing order has only the periods until its last set."""
-        if not (known := self._known.get(link)) or not known.latest.open:
+        if not (past := dict((self._known.get(link) or Known()).latest.periods)):
             return
         where = f"WHERE link = ? AND {UNFINISHED} AND outcome = 'running' AND superseded = 0"
         for row in map(Row._make, self._store.db.select(ORDERS, where, link)):
-            if row.admitted_ms and self._of.since <= row.hour < self._of.until:
-                past = periods_past(row.chance_and_terms[1], known.through_ms - row.admitted_ms)
-                if past > row.periods_due:
-                    yield _period(row.hour, per), row[4:9], {"periods_due": past - row.periods_due}
+            missed = past.get(row.opened, 0) - row.periods_due
+            if missed > 0 and self._of.since <= row.hour < self._of.until:
+                yield _period(row.hour, per), row[4:9], {"periods_due": missed}
 
     def refusals(self, question: queries.GetRefusals) -> queries.RefusalsAnswer:
         answer, (after,) = queries.RefusalsAnswer([]), place_of(question.after, tuple[str]) or ("",)

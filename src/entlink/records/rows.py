@@ -8,7 +8,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import astuple, replace
 
 from entlink.link.history import rules
-from entlink.link.usage.amounts import amount_of, periods_served
+from entlink.link.usage.amounts import amount_of, periods_past, periods_served
 from entlink.model.orders import Reason, Terms
 from entlink.wire.queries import FIRST_HOUR, Outcome
 from entlink.wire.records import AckCursor, Notes, Record, RecordedVerdict, Seat, Ticket
@@ -22,8 +22,6 @@ OPEN, LAPSED, FINISHED = range(3)
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
 """The first five are in the order of `Figures`."""
 _MAX_WAIT_US = 1 << 40
-_REPORTED_WITHIN_MS = 1000
-"""The allowance for a standing order's admission, and for the news of its last sets."""
 
 
 class _Request(Struct, array_like=True):
@@ -184,14 +182,8 @@ def _periods_due(record: Record, outcome: Outcome, reason: Reason | None) -> int
     if outcome in ("fulfilled", "failed") and reason is not Reason.CANCELLED:
         return ordered
     had = max(periods_served(record), *(cursor.period for cursor in record.cursors))
-    past = periods_past(record.ticket.terms, record.decided_after_us // 1000)
+    past = periods_past(record.ticket.terms, record.decided_after_us)
     return 0 if outcome == "refused" else min(ordered, max(had, past))
-
-
-def periods_past(terms: Terms, age_ms: int) -> int:
-    """So many are surely over at this age of a standing order, whether or not it got any pair."""
-    since_ms = age_ms - (terms.start_ms or 0) - _REPORTED_WITHIN_MS
-    return min(max(int(since_ms // (terms.period_ms or 1)) - 2, 0), terms.periods or 0)
 
 
 def joined(old: Row, new: Row) -> Row:

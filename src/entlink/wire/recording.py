@@ -187,6 +187,8 @@ class Span(Struct, frozen=True, array_like=True):
     """The end is sure that the link had no order before `began_ms`."""
     is_last_resort: bool = False
     """No disk that can count the link is left. It closes only the spans that no other has."""
+    periods: tuple[tuple[int, int], ...] = ()
+    """The `opened` of each running standing order, and how many of its periods are surely over."""
 
     @property
     def needs_belief(self) -> bool:

@@ -3,10 +3,13 @@
 from operator import add, sub
 
 from entlink.link.history import rules
-from entlink.model.orders import Lost
+from entlink.model.orders import Lost, Terms
 from entlink.model.runs import Runs, count_between, uncovered, union
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 from entlink.wire.usage import NOTHING, Amount, Figures
+
+_REPORTED_WITHIN_MS = 1000
+"""The allowance for a standing order's admission, and for the news of its last sets."""
 
 
 def plus(one: Amount, other: Amount) -> Amount:
@@ -48,6 +51,12 @@ def amount_of(record: Record, is_open: bool) -> Amount:
 def periods_served(record: Record) -> int:
     """In how many periods both applications of a standing order got their set."""
     return Figures(*amount_of(record, False)).pairs // record.ticket.terms.pairs
+
+
+def periods_past(terms: Terms, age_us: int) -> int:
+    """So many are surely over at this age of a standing order, whether or not it got any pair."""
+    since_ms = age_us / 1000 - (terms.start_ms or 0) - _REPORTED_WITHIN_MS
+    return min(max(int(since_ms // (terms.period_ms or 1)) - 2, 0), terms.periods or 0)
 
 
 def _may_have_been_refused(record: Record) -> bool:

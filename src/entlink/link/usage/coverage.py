@@ -10,17 +10,19 @@ while its peer is away. It may have been cut off and replaced, which only the re
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from entlink.link.alarms import Alarms
+from entlink.link.history.deadlines import age_us
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.rules import has_lost_nothing
 from entlink.link.milestones import Milestones
 from entlink.link.order import LinkOrder
+from entlink.link.usage.amounts import periods_past
 from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.counting import news_since
 from entlink.model.limits import ANSWER_PATIENCE_NS
@@ -79,6 +81,7 @@ class Mark:
     """It leaves out an order that may have been acknowledged, so it answers no question."""
     taken_at: int = 0
     counts: Counts = field(default_factory=Counts)
+    periods: tuple[tuple[int, int], ...] = ()
 
 
 @dataclass(slots=True)
@@ -184,6 +187,7 @@ class Coverage:
             refusals_ms=mark.ms - max(mark.taken_at - self._audience.totals_at, 0) // MS,
             counts=news_since(counts, told.counts),
             after_ms=told.until_ms,
+            periods=mark.periods,
             is_from_start=covered.founded_ms == covered.began_ms,
         )
         if not span.needs_belief:
@@ -296,9 +300,17 @@ class Coverage:
         self._has_skipped = not self._audience.is_present or len(self.unsafe) >= 2 * _MAX_UNSAFE
         if not self._has_skipped:
             records = {order: _encode(order.record) for order in self._book.open.values()}
-            mark.counts = self._book.counting.with_open(order.record for order in records)
+            self._count(mark, records, now)
             self.unsafe.append(_Copies(replica.facts if records else (0, 0), records, mark))
             self.take_safe()
+
+    def _count(self, mark: Mark, orders: Collection[LinkOrder], now: int) -> None:
+        mark.counts = self._book.counting.with_open(order.record for order in orders)
+        mark.periods = tuple(
+            (order.record.opened, periods_past(order.terms, age_us(order, now)))
+            for order in orders
+            if order.standing and not order.record.ended
+        )
 
     def _note(self, mark: Mark, passage_ms: int, now: int) -> None:
         """A removed link is not new, so disks that know nothing of it have lost its records."""
@@ -350,7 +362,7 @@ class Coverage:
                 elif order.record.book or not (order.cancelled and self._replica.has_merged):
                     mark.ms = min(mark.ms, order.record.admitted_ms)  # It may not be refused.
                     mark.is_held_back = True
-            mark.counts = self._book.counting.with_open(order.record for order in records)
+            self._count(mark, records, now)
             self.unsafe.append(_Copies((0, 0), records, mark))
             self.take_safe()
 
