@@ -219,6 +219,24 @@ def test_the_adapter_asks_for_no_less_than_its_measurements_have_lately_taken():
     assert margins.shorter_ms(1, 0) == [] and margins.shorter_ms(1, 1000 * SECOND) == [2, 1]
 
 
+def test_a_stall_keeps_requests_out_for_seconds_at_most():
+    margins = Margins()
+    for _ in range(50):
+        margins.measured(50 * MS, 0)
+    assert margins.shorter_ms(1, SECOND) == [] and margins.shorter_ms(8, 4 * SECOND) == [2]
+
+
+def test_slow_measurements_on_one_link_keep_nothing_off_another(monkeypatch):
+    client = PoorLink(2)
+    monkeypatch.setattr("entlink.client.qlink.now_ns", lambda: client.now)
+    adapter = QlinkAdapter(client, NODES | {3: "c"})
+    client.peer, client.takes_ms = "c", 3
+    for _ in range(20):
+        asyncio.run(flatten(adapter.create(dataclasses.replace(FROM_STORED, remote_node_id=3))))
+    client.peer, client.takes_ms = "b", 0
+    assert asyncio.run(flatten(adapter.create(FROM_STORED)))[-1].measurement_outcome == 1
+
+
 class SilentNode(StandIn):
     async def measure(self, block, bases):
         try:

@@ -4,7 +4,8 @@ from entlink.lab.virtual.cost import cost_of
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.answers import answered, lasting, quote, refusal, started
-from tests.support.virtual import ONE_PAIR, key, run_to_end
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.support.windows import DAY_S, HOUR_S, Desk
 
 OTHERS = [f"other{number}" for number in range(4)]
@@ -51,6 +52,16 @@ def _refusals(cluster, count):
         assert refusal(cluster, TOO_GOOD, OTHERS[number % len(OTHERS)])
 
 
+def _parked_requests(cluster, count):
+    cluster.inject("kill", "c", for_s=DAY_S)
+    cluster.run(2)
+    for app in OTHERS:
+        client = RawClient(cluster, "a", app)
+        for number in range(count // len(OTHERS)):
+            client.send("verdict", order=f"a/{app}/{number}", peer="c", outcome="failed")
+        client.answer_pings()
+
+
 CROWDS = {
     "long orders": (_long_orders, 8),
     "finished orders": (_finished_orders, 30),
@@ -58,6 +69,7 @@ CROWDS = {
     "open windows": (_open_windows, 20),
     "clients with books": (_clients_with_books, 30),
     "refusals": (_refusals, 60),
+    "parked requests": (_parked_requests, 400),
 }
 """Each has a usual size. Ten times that is still within the limits."""
 
@@ -109,7 +121,8 @@ REQUESTS = {
 def work_beside(crowd, times):
     """Bytecodes for each request: the least of three, as some meet the link's routine work."""
     fill, usual = CROWDS[crowd]
-    cluster = started(lasting(), apps=["app", *OTHERS])
+    links = [lasting(), *([link("a", "c")] if fill is _parked_requests else [])]
+    cluster = started(*links, apps=["app", *OTHERS])
     fill(cluster, usual * times)
     cluster.run(1)
     return {

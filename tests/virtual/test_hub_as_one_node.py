@@ -76,3 +76,26 @@ def test_random_requests_get_the_same_answers(seed):
     for _ in range(100):
         (requests, expected), (_, heard) = plain.step(), hub.step()
         assert heard == expected, requests
+
+
+@ANY_NODE
+def test_an_applications_wildcards_are_counted_over_the_whole_node(workers):
+    cluster = node_of(workers)
+    cluster.run(1)
+    clients = [RawClient(cluster, HUB, "raw", f"client{number}") for number in range(40)]
+    cluster.run(0.1)
+
+    def accept(some, ref):
+        for client in some:
+            client.send("accept", ref=ref, senders=[f"*/x{number}" for number in range(256)])
+        cluster.run(1)
+        assert not any(client.closed for client in some)
+        return [c for c in some if ref not in (ok["ref"] for ok in c.of_type("ok"))]
+
+    refused = accept(clients, 1)  # The application's first client has two, so 31 fit.
+    assert [client.of_type("error")[0]["code"] for client in refused] == ["invalid"] * 9
+    assert accept(clients, 2) == refused
+    for client in [each for each in clients if each not in refused][:5]:
+        client.close()
+    cluster.run(0.1)
+    assert len(accept(refused, 3)) == 4

@@ -8,8 +8,9 @@ from entlink.node.api import parking
 
 def count_sleepers(queue, end, now):
     names = {*queue.by_order, *queue.last_words}
-    assert {*queue.awake, *queue.awaiting_word} <= names
-    for name in (asleep := names - {*queue.awake}):
+    agenda = queue.agenda
+    assert {*agenda.awake, *agenda.awaiting_word, *agenda.backlog} <= names
+    for name in (asleep := {n for n in names if not (n in agenda.awake or agenda.is_put_off(n))}):
         if not knowledge.must_wait(end, name):
             assert parking._all_await_word(name, queue.by_order.get(name, []), end, now)
             assert name not in queue.last_words or end.book.may_lack(name)

@@ -1,14 +1,16 @@
 """What waits for a link that is away never costs a client its connection, or its last words."""
 
+from collections import Counter
+
 import pytest
 
 from entlink.client.unrecorded import Unrecorded
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.node.api import parking
+from entlink.node.api import agenda, parking
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import link
+from tests.support.virtual import link, run_to_end
 from tests.virtual.test_hub_as_one_node import node_of
 from tests.virtual.test_workers import HUB
 
@@ -92,3 +94,79 @@ def test_a_hub_serves_its_other_links_meanwhile(little_room):
     assert client.answer_to(line)["ref"] == 2 and not client.closed
     cluster.run(10)
     assert client.closed and "repeat" in client.of_type("error")[-1]["message"]
+
+
+def handled_at(cluster):
+    """The time and name of each parked request that node a handles from now on."""
+    lot, seen = cluster.nodes["a"].node.links.parking, []
+
+    def handle(connection, request, now, arrived, inner=lot.handle):
+        seen.append((now, request.order))
+        inner(connection, request, now, arrived)
+
+    lot.handle = handle
+    return seen
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_a_peers_return_is_worked_off_in_slices(cluster, hangs_up):
+    client, seen = RawClient(cluster, "a", "app"), handled_at(cluster)
+    for number in range(2000):
+        failed(client, number)
+    cluster.run(1)
+    if hangs_up:
+        client.close()
+    cluster.run(10)
+    assert len({name for _, name in seen}) == 2000
+    assert max(Counter(at for at, _ in seen).values()) <= 2 * agenda.MOST_AWAKE
+    assert hangs_up or len(client.of_type("recorded")) == 2000
+    assert not cluster.nodes["a"].node.links.parking.orders
+
+
+def test_one_applications_backlog_keeps_no_other_waiting():
+    cluster = Cluster([link()], ("app", "modest"), seed=1)
+    cluster.run(1)
+    cluster.inject("kill", "b", for_s=5)
+    cluster.run(2)
+    flood, modest = RawClient(cluster, "a", "app"), RawClient(cluster, "a", "modest")
+    for number in range(2000):
+        failed(flood, number)
+    cluster.run(0.5)
+    modest.send("verdict", order="a/modest/1", peer="b", outcome="failed")
+    cluster.run_until(lambda: modest.of_type("recorded"))
+    assert len(flood.of_type("recorded")) < 200
+
+
+def test_a_cancel_in_the_backlog_spares_a_later_order_of_its_name():
+    cluster = Cluster([link()], seed=1)
+    cluster.run(1)
+    cluster.inject("kill", "b", for_s=5)
+    cluster.inject("kill", "a", for_s=0)
+    cluster.run(2)
+    client, seen = RawClient(cluster, "a", "app"), handled_at(cluster)
+    for number in range(3000):
+        failed(client, number)
+    client.send("cancel", ref=1, order="a/app/job", peer="b")
+    cluster.run(0.5)
+    client.close()
+    cluster.run_until(lambda: len(seen) > 2500)
+    assert "a/app/job" not in (name for _, name in seen)
+    order = cluster.app("a").order("b", Terms("measure", 100, 0.9, 20_000), id="job")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_shed_clients_repeat_in_turn_so_that_none_is_closed_twice(monkeypatch, caplog):
+    monkeypatch.setattr(parking, "MAX_PARKED_BYTES", 700 * 3 * ROOM)
+    cluster = Cluster([link()], seed=1)
+    cluster.run(1)
+    clients = [cluster.app("a").second_client(lambda _: None) for _ in range(30)]
+    cluster.run(0.1)
+    cluster.inject("kill", "b", for_s=10)
+    cluster.inject("pause", "a", for_s=1.5)
+    for client in clients * ROOM:
+        client.order("b", Terms("keep", 1, 0.9, 200))
+    cluster.run(1)
+    cluster.inject("kill", "a", for_s=0)
+    cluster.run(20)
+    assert all(client.session.settled for client in clients)
+    assert 0 < caplog.text.count("dropped a client") <= len(clients)

@@ -10,7 +10,7 @@ import itertools
 import math
 import re
 import secrets
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -95,7 +95,8 @@ class QlinkAdapter:
         self._receiver_choice = BasisChoice(receiver_basis.name)
         self._hold_ms = hold_ms
         self._welcome: set[tuple[str, int]] = set()
-        self._margins, self._leftovers = Margins(), Leftovers(client)
+        self._margins = defaultdict[str, Margins](Margins)  # by peer
+        self._leftovers = Leftovers(client)
         self._qubit_ids = itertools.count()
         self._handles: OrderedDict[int, StoredPair] = OrderedDict()
 
@@ -123,7 +124,7 @@ class QlinkAdapter:
             yield [_error(create_id, origin, "NOTIME")]
             return
         bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
-        margins = self._margins_for(terms) if answer_type and not streams else (0,)
+        margins = self._margins_for(peer, terms) if answer_type and not streams else (0,)
         self._leftovers.sweep(peer)
         began, deadline_ms = now_ns(), terms.deadline_ms
         deadline = began + terms.deadline_ns - terms.verdict_margin_ns // 2
@@ -190,10 +191,10 @@ class QlinkAdapter:
             raise InvalidRequest(f"there is no unclaimed qubit {logical_qubit_id}")
         return self._handles.pop(logical_qubit_id)
 
-    def _margins_for(self, terms: Terms) -> Iterator[float]:
+    def _margins_for(self, peer: str, terms: Terms) -> Iterator[float]:
         """How long the pairs are to last. The first time that the link can give applies."""
         yield (usual_ms := min(USUAL_MS, self._hold_ms))
-        shorter = self._margins.shorter_ms(1 if terms.together else terms.pairs, now_ns())
+        shorter = self._margins[peer].shorter_ms(1 if terms.together else terms.pairs, now_ns())
         yield from (each for each in shorter if each < usual_ms)
 
     def _terms(self, request: Any, streams: bool) -> Terms:
@@ -252,7 +253,7 @@ class QlinkAdapter:
                 if block.lost:
                     voids.note_lost(block)
                 elif isinstance(block, StoredBlock) and answer_type:
-                    how = order.terms, common, named, answer_type, deadline
+                    how = order, common, named, answer_type, deadline
                     if done := await self._measure(block, *how):
                         responses = done
                     else:  # A qubit was gone or too old, so the request cannot be met.
@@ -293,20 +294,20 @@ class QlinkAdapter:
     async def _measure(
         self,
         block: StoredBlock,
-        terms: Terms,
+        order: AsyncOrder[Any],
         common: dict[str, int],
         bases: dict[str, Basis],
         answer_type: Any,
         deadline: int,
     ) -> list[Any] | None:
         """The result is None unless every pair was measured while it was good enough."""
-        names = [draw(bases, secrets.SystemRandom()) for _ in block]
+        terms, names = order.terms, [draw(bases, secrets.SystemRandom()) for _ in block]
         bits, until = None, min(deadline, _good_until(block, terms.min_fidelity))
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout((until - now_ns()) / SECOND):
                 bits = await self._bits_of(block, [bases[name] for name in names], terms.hold_ns)
         measured_by = now_ns()
-        self._margins.measured(measured_by - block.at_ns, measured_by)
+        self._margins[order.peer].measured(measured_by - block.at_ns, measured_by)
         if not bits or None in bits:
             return None
         if any(pair.fidelity_at(measured_by) < terms.min_fidelity for pair in block):

@@ -4,6 +4,7 @@ The link's chance covers only that time. A measurement that takes longer can fai
 """
 
 from collections import deque
+from collections.abc import Collection
 
 from entlink.model.time import MS, SECOND
 
@@ -14,9 +15,13 @@ _GUESS_WEIGHT = 200
 """A guess counts for so many measurements."""
 _MOST_RISK = 0.05
 _REMEMBERED, _REMEMBERED_NS = 8_192, 300 * SECOND
+_LATELY_NS = 3 * SECOND
+"""A refused request measures nothing, so older delays must not keep every request out."""
 
 
 class Margins:
+    """Of one link."""
+
     def __init__(self) -> None:
         self._recent = deque[tuple[int, int]](maxlen=_REMEMBERED)  # when, and how long it took
 
@@ -28,10 +33,13 @@ class Margins:
         recent = self._recent
         while recent and recent[0][0] < now - _REMEMBERED_NS:
             recent.popleft()
+        lately = [each for each in recent if each[0] >= now - _LATELY_NS]
 
-        def risk(margin_ms: int) -> float:
-            late = sum(took_ns > margin_ms * MS for _, took_ns in recent)
+        def risk(margin_ms: int, samples: Collection[tuple[int, int]]) -> float:
+            late = sum(took_ns > margin_ms * MS for _, took_ns in samples)
             guessed = _FIRST_GUESSES[margin_ms] * _GUESS_WEIGHT
-            return 2 * deliveries * (late + guessed) / (len(recent) + _GUESS_WEIGHT)
+            return 2 * deliveries * (late + guessed) / (len(samples) + _GUESS_WEIGHT)
 
-        return [each for each in _FIRST_GUESSES if risk(each) <= _MOST_RISK]
+        return [
+            ms for ms in _FIRST_GUESSES if min(risk(ms, recent), risk(ms, lately)) <= _MOST_RISK
+        ]

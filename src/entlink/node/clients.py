@@ -1,6 +1,5 @@
 """Who is connected to a node, and which of them will receive an order."""
 
-from collections import Counter
 from collections.abc import Callable, Iterable
 from hashlib import sha256
 from hmac import compare_digest
@@ -9,16 +8,16 @@ from msgspec.structs import replace
 
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
-from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.slotted import Slotted
 from entlink.model.time import SECOND
-from entlink.node.connection import ClientConnection, Outbox, wildcards_in
+from entlink.node.connection import ClientConnection, Outbox
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
 from entlink.node.service.setbacks import SetbackRoom
+from entlink.node.wildcards import Wildcards
 from entlink.wire.client_messages import (
     VERSION,
     Accept,
@@ -86,7 +85,7 @@ class Clients(metaclass=Slotted):
         self.unread_accepts: Iterable[int] = ()
         """Each other worker has answered so many while this one stood still."""
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
-        self._wildcards: Counter[str] = Counter()  # by application
+        self.wildcards = Wildcards()
         self._load, self._most = load, 0
         self.lags = Lags(self._by_app, load)
         self.waits, self.setback_room = WaitHistogram(), SetbackRoom()
@@ -116,8 +115,8 @@ class Clients(metaclass=Slotted):
 
     def forget(self, connection: ClientConnection) -> None:
         connection.close()
-        if self.connections.pop(connection.number, None):
-            count_down(self._wildcards, connection.app, connection.wildcards)
+        self.connections.pop(connection.number, None)
+        self.wildcards.grant(connection, 0)
         self.strangers.pop(connection, None)
         self.lags.closed(connection)
         clients = self._by_app.get(connection.app, {})
@@ -247,13 +246,10 @@ class Clients(metaclass=Slotted):
 
     def accept(self, connection: ClientConnection, acceptance: Accept) -> bool:
         """Returns whether that is allowed. If not, the client is told, and its last one stands."""
-        app = connection.app
-        wildcards = self._wildcards[app] - connection.wildcards + wildcards_in(acceptance)
-        if wildcards > MAX_WILDCARDS:
-            why = f"the connections of {app} may accept by {MAX_WILDCARDS} `*` in all"
+        if not self.wildcards.grant(connection, "".join(acceptance.senders).count("*")):
+            why = f"the connections of {connection.app} may accept by {MAX_WILDCARDS} `*` in all"
             connection.send(Error("invalid", why, acceptance.ref))
             return False
-        self._wildcards[app] = wildcards
         connection.accept(acceptance)
         return True
 

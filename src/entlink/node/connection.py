@@ -86,8 +86,6 @@ class ClientConnection(metaclass=Slotted):
         """It counts those that the node's other workers have, and may reserve a place first."""
         self.is_closed_elsewhere: Callable[[], bool] = bool
         """Whether another worker has seen it close, and this one has yet to be told."""
-        self.wildcards = 0
-        """How many `*` the client's `acceptance` has."""
         self._named: dict[str, list[str]] = {}
         self._patterns: list[tuple[str, str]] = []
         self._accepts: dict[str, tuple[str, ...]] = {}
@@ -190,7 +188,7 @@ class ClientConnection(metaclass=Slotted):
         return False
 
     def accept(self, acceptance: Accept) -> None:
-        self.acceptance, self.wildcards = acceptance, wildcards_in(acceptance)
+        self.acceptance = acceptance
         self._named, self._patterns, self._accepts = {}, [], {}
         for who, ids in map(_split, acceptance.senders):
             if "*" in who:
@@ -275,10 +273,6 @@ class ClientConnection(metaclass=Slotted):
 
 Handlers = dict[type | None, Callable[..., None]]
 """By a request's type, its handler. That of None takes a connection's first request."""
-
-
-def wildcards_in(acceptance: Accept) -> int:
-    return "".join(acceptance.senders).count("*")
 
 
 def _split(pattern: str) -> tuple[str, str]:

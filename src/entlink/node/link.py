@@ -146,7 +146,7 @@ class ServedLink(metaclass=Slotted):
 
     def find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
-        self._parking.resume(self.end, now)
+        self._parking.resume_open_orders(self.end, now)
         self.receiving.adopt_orphans(now)
 
     def _void_if_unread(self, order: LinkOrder) -> None:

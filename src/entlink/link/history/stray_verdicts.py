@@ -3,7 +3,9 @@
 Each end keeps them all, and tells its peer at the start of every session.
 """
 
+from bisect import bisect_right, insort
 from collections import Counter
+from operator import attrgetter
 
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason
@@ -11,21 +13,29 @@ from entlink.wire.records import STAMP_BITS, Record, StrayVerdict
 
 MAX_STRAYS = 256
 """Past this, the application that has the most loses its oldest."""
+_epoch_of, _name_of = attrgetter("epoch"), attrgetter("name")
 
 
 def joined(
     known: tuple[StrayVerdict, ...], more: tuple[StrayVerdict, ...]
 ) -> tuple[StrayVerdict, ...]:
-    kept = sorted(dict.fromkeys(known + more), key=lambda each: each.epoch)
-    while len(kept) > MAX_STRAYS:
-        ((greatest, _),) = Counter(flow_of(each.name) for each in kept).most_common(1)
-        kept.remove(next(each for each in kept if flow_of(each.name) == greatest))
+    """`known` and the result are in the order of their epochs."""
+    kept = [*known]
+    for each in more:
+        if each not in kept:
+            insort(kept, each, key=_epoch_of)
+    if len(kept) > MAX_STRAYS:
+        counts = Counter(flows := [*map(flow_of, map(_name_of, kept))])
+        for _ in range(len(kept) - MAX_STRAYS):
+            at = flows.index(max(counts, key=counts.__getitem__))
+            counts[flows[at]] -= 1
+            del kept[at], flows[at]
     return tuple(kept)
 
 
 def unexpired(known: tuple[StrayVerdict, ...], forgotten_through: int) -> tuple[StrayVerdict, ...]:
     """Once a later order has expired, a catch-up no longer takes the earlier ones back."""
-    return tuple(each for each in known if each.epoch > forgotten_through >> STAMP_BITS)
+    return known[bisect_right(known, forgotten_through >> STAMP_BITS, key=_epoch_of) :]
 
 
 def failure_of(record: Record, known: tuple[StrayVerdict, ...]) -> Reason | None:

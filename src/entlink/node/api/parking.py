@@ -1,11 +1,12 @@
 """Requests about an order that its link cannot answer for yet. Each link has a queue of its own.
 
-Thousands may wait for a peer that is cut off, so a turn looks only at the orders that are *awake*.
-One that awaits the lead's answer sleeps until that comes. One that awaits the peer's word sleeps
-until the link's `_Outlook` changes.
+Thousands may wait for a peer that is cut off, so the link's `Agenda` says which a turn looks at.
+An order that awaits the lead's answer sleeps until that comes. One that awaits the peer's word
+sleeps until the link's `_Outlook` changes.
 
 A connection serves all of a node's links, so one that is away must not cost it. If there is no
-room, its requests are *shed* until the peer answers. Only then is it closed, to have them repeated.
+room, its requests are *shed* until the peer answers. Only then is it closed, to have them repeated,
+and such connections take turns at that, so that their repeats find room.
 """
 
 from collections import Counter
@@ -21,7 +22,8 @@ from entlink.link.history.entries import Lacks, LastWord
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
 from entlink.model.orders import Terms
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, US
+from entlink.node.api.agenda import Agenda
 from entlink.node.connection import ClientConnection, Outbox
 from entlink.wire import client_messages as client
 
@@ -32,6 +34,13 @@ _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """One application's closed clients may leave so much waiting, of each kind of request."""
 _SHED_ABOVE = 0.75
 """This is a part of the limits. The rest is for running orders, whose requests are not shed."""
+_REPEATED_BELOW, _REPEAT_NS = 0.125, 600 * US
+"""Shed requests are asked for once their application has only this part of its limit waiting.
+
+The next connection is then closed after so long for each of them.
+"""
+_SLICE_PRICE, _LEAST_PAUSE_NS = 3, 200 * US
+"""Backlogs take at most a third of a node's time."""
 _LOOK_BACK = 8
 """A request is compared with so many of the latest about its order."""
 _TOO_MANY = "too many requests are waiting for one link"
@@ -83,6 +92,8 @@ class _Shed(NamedTuple):
 
     arrived: int
     had_caught_up: bool
+    requests: int = 0
+    """How many it has had shed."""
 
     def is_over(self, outlook: _Outlook) -> bool:
         """Whether a link that has caught up could now answer what the client would repeat."""
@@ -92,7 +103,7 @@ class _Shed(NamedTuple):
 
 
 class _Queue:
-    def __init__(self) -> None:
+    def __init__(self, end: End) -> None:
         self.by_order: dict[str, list[_Parked]] = {}
         self.by_connection: dict[ClientConnection, Counter[str]] = {}
         self.counts: Counter[ClientConnection] = Counter()
@@ -101,10 +112,10 @@ class _Queue:
         """The last request of each closed client, by order, application, client and kind."""
         self._last_bytes: Counter[tuple[str, type]] = Counter()
         self.inquiries: dict[str, list[Callable[[int], None]]] = {}
-        self.awake: dict[str, None] = {}
-        self.awaiting_word: dict[str, None] = {}
+        self.agenda = Agenda(end.book.open)
         self.outlook: _Outlook | None = None
         self.shed: dict[ClientConnection, _Shed] = {}
+        self.next_repeat_at = 0
 
     def fullness(self, connection: ClientConnection) -> float:
         return max(
@@ -124,11 +135,10 @@ class _Queue:
         return False
 
     def wake(self, name: str) -> None:
-        self.awaiting_word.pop(name, None)
         if name in self.by_order or name in self.last_words:
-            self.awake[name] = None
+            self.agenda.wake(name)
         else:
-            self.awake.pop(name, None)
+            self.agenda.drop(name)
 
     def add(self, name: str, parked: _Parked) -> None:
         connection = parked.connection
@@ -248,16 +258,18 @@ class Parking:
 
     def inquire(self, end: End, name: str, then: Callable[[int], None]) -> None:
         """Call `then` once the peer has said whether its archive has the name, or is silent."""
-        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
-        queue.inquiries.setdefault(name, []).append(then)
+        self._queue_of(end).inquiries.setdefault(name, []).append(then)
+
+    def _queue_of(self, end: End) -> _Queue:
+        return self.orders.get(end) or self.orders.setdefault(end, _Queue(end))
 
     def _add(self, name: str, end: End, parked: _Parked) -> None:
-        connection = parked.connection
-        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
+        connection, queue = parked.connection, self._queue_of(end)
         is_crowded = connection in queue.shed or queue.fullness(connection) > _SHED_ABOVE
         is_running = end.replica.caught_up and name in end.book.open
         if is_crowded and not (is_running or connection.closed):
-            queue.shed.setdefault(connection, _Shed(parked.arrived, end.replica.caught_up))
+            shed = queue.shed.get(connection) or _Shed(parked.arrived, end.replica.caught_up)
+            queue.shed[connection] = shed._replace(requests=min(shed.requests + 1, MAX_PARKED))
             connection.await_link(end.config.peer)  # so that `sync` names the link
             if type(request := parked.request) is client.Cancel:
                 connection.send(client.Error("busy", _TOO_MANY, request.ref))
@@ -287,37 +299,65 @@ class Parking:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         if (queue := self.orders.get(end)) is None or not end.replica.caught_up:
             return
+        agenda = queue.agenda
         if (outlook := _Outlook.of(end, now)) != queue.outlook:
-            queue.awake, queue.awaiting_word = queue.awaiting_word | queue.awake, {}
+            agenda.end_waits_for_word()
             queue.outlook = outlook
-        for name in [name for name in queue.awake if name in queue.last_words]:
-            if not (knowledge.must_wait(end, name) or end.book.may_lack(name)):
-                for connection, request, _, arrived, *_ in queue.take_last_words(name):
-                    connection.reading[name] = end.link  # Another link may have that name too.
-                    self.handle(connection, request, now, arrived)
-                end.replica.save(LastWord(name))
+        for name in [name for name in agenda.awake if name in queue.last_words]:
+            self._carry_out_last_words(name, queue, end, now)
         for name in list(queue.inquiries):
             if end.book.may_lack(name) and end.peer_word.can_come(now):
                 end.archive_copy.ask(name)
             else:
                 for then in queue.inquiries.pop(name):
                     then(now)
-        for name in list(queue.awake):
+        for name in list(agenda.awake):
             self._look_at(name, queue, end, now)
-        for connection, shed in list(queue.shed.items()):
-            if shed.is_over(outlook):
-                del queue.shed[connection]
-                why = f"the link to {end.config.peer} had no room for some requests: repeat them"
-                connection.reject(client.Error("busy", why))
-            else:
-                end.peer_word.want(shed.arrived, now)
+        if now >= agenda.wake_at:
+            self._work_off_a_slice(queue, end, now)
+        if queue.shed and now >= queue.next_repeat_at:
+            _ask_for_a_repeat(queue, outlook, end, now)
+        repeat_at = queue.next_repeat_at if queue.shed and queue.next_repeat_at > now else NEVER
+        if (wake_at := min(agenda.wake_at, repeat_at)) < NEVER:
+            end.alarms[self.resume, end] = wake_at
         if not (queue.by_order or queue.last_words or queue.inquiries or queue.shed):
             self.orders.pop(end, None)
+
+    def resume_open_orders(self, end: End, now: int) -> None:
+        """As `resume`, after a catch-up, which may have brought orders of the backlog."""
+        if queue := self.orders.get(end):
+            queue.agenda.wake_open_orders()
+            self.resume(end, now)
+
+    def hasten(self, end: End, name: str, now: int) -> None:
+        """What was said of this name must be dealt with before a new order takes it."""
+        queue = self.orders.get(end)
+        if queue and queue.agenda.is_put_off(name) and end.replica.caught_up:
+            self._carry_out_last_words(name, queue, end, now)
+            self._look_at(name, queue, end, now)
+
+    def _work_off_a_slice(self, queue: _Queue, end: End, now: int) -> None:
+        began_ns = end.host.line.cpu_ns()
+        for name in queue.agenda.next_slice():
+            self._carry_out_last_words(name, queue, end, now)
+            self._look_at(name, queue, end, now)
+        pause_ns = max(_SLICE_PRICE * (end.host.line.cpu_ns() - began_ns), _LEAST_PAUSE_NS)
+        others = [e for e, q in self.orders.items() if q.agenda.backlog and e.replica.caught_up]
+        queue.agenda.pause(pause_ns * len({end, *others}), now)
+
+    def _carry_out_last_words(self, name: str, queue: _Queue, end: End, now: int) -> None:
+        if name in queue.last_words and not (
+            knowledge.must_wait(end, name) or end.book.may_lack(name)
+        ):
+            for connection, request, _, arrived, *_ in queue.take_last_words(name):
+                connection.reading[name] = end.link  # Another link may have that name too.
+                self.handle(connection, request, now, arrived)
+            end.replica.save(LastWord(name))
 
     def _look_at(self, name: str, queue: _Queue, end: End, now: int) -> None:
         """Handle the order's requests, or let it sleep if something is sure to wake it."""
         if name not in queue.by_order and name not in queue.last_words:
-            queue.awake.pop(name, None)
+            queue.agenda.drop(name)
             return
         waiting, must_wait = queue.by_order.get(name, []), knowledge.must_wait(end, name)
         if waiting and not (must_wait or _all_await_word(name, waiting, end, now)):
@@ -329,9 +369,9 @@ class Parking:
         else:
             awaits_word = name not in queue.last_words
         if awaits_word and not (must_wait or any(each.awaits_pong(now) for each in waiting)):
-            queue.awaiting_word[name] = queue.awake.pop(name, None)
+            queue.agenda.await_word(name)
         elif knowledge.is_unanswered(end, name) and not may_lack:
-            queue.awake.pop(name, None)
+            queue.agenda.drop(name)
 
     def answered(self, end: End, name: str) -> None:
         """The order has been admitted or refused, so this link's turn looks at its requests."""
@@ -386,7 +426,7 @@ class Parking:
             yield from (parked.entry for parked in words.values() if parked.entry)
 
     def recover(self, end: End, entry: LastWord, now: int) -> None:
-        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
+        queue = self._queue_of(end)
         if not entry.request:
             queue.take_last_words(entry.name)
             return
@@ -395,6 +435,20 @@ class Parking:
         sender.flow, sender.greeted_at = f"{end.host.node}/{entry.app}", NEVER
         parked = _Parked(sender, request, _size(request), now, False, entry=entry)
         queue.keep_last_word(entry.name, parked)
+
+
+def _ask_for_a_repeat(queue: _Queue, outlook: _Outlook, end: End, now: int) -> None:
+    """Close the first connection whose shed requests could now be answered, and have room."""
+    for connection, shed in queue.shed.items():
+        is_full = queue.bytes[connection.app] > _REPEATED_BELOW * MAX_PARKED_BYTES
+        if not shed.is_over(outlook):
+            end.peer_word.want(shed.arrived, now)
+        elif not (is_full and (outlook.can_come or queue.agenda.backlog)):
+            del queue.shed[connection]
+            queue.next_repeat_at = now + shed.requests * _REPEAT_NS
+            why = f"the link to {end.config.peer} had no room for some requests: repeat them"
+            connection.reject(client.Error("busy", why))
+            return
 
 
 def _entry_of(parked: _Parked, opened: int) -> LastWord | None:

@@ -10,6 +10,7 @@ from threading import Lock
 
 SLOTS_PER_WORKER = 4096
 TAKING_CELLS = 512
+APP_KEY_BYTES = 16
 MARKS = 1 << 23
 """With an hour of a busy worker's orders, a tenth of these are in use."""
 _TICKET_SHIFT = 24
@@ -40,6 +41,9 @@ class Board:
         """The cells of each worker's `Takings`."""
         self.unread_accepts = [_shared_numbers(workers) for _ in range(workers)]
         """By worker and home, how many `accept`s the home has answered without that worker."""
+        self.app_keys = [mmap.mmap(-1, APP_KEY_BYTES * SLOTS_PER_WORKER) for _ in range(workers)]
+        self.wildcards = [_shared_numbers(SLOTS_PER_WORKER) for _ in range(workers)]
+        """By home, a digest of each application's name, and its connections' wildcards there."""
 
     def slots_of(self, worker: int) -> deque[int]:
         """The slots for the connections that this worker takes."""

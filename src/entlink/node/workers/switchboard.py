@@ -105,7 +105,6 @@ class Switchboard:
         self._gatherings: dict[int, _Gathering] = {}  # by their own `ref`s
         self._owed = 0
         """The lanes have yet to give so many answers to those `ref`s, needed or not."""
-        self._has_accepted = False
         self._first_accept: _Gathering | None = None
         """No incoming order may reach the client before the answer to this."""
         self._held_orders: set[bytes] = set()
@@ -179,16 +178,19 @@ class Switchboard:
                     self._programs.note(worker, pairs, partial(self._echo, request, now))
 
     def _pass_accept_on(self, request: client.Accept, now: int) -> None:
-        """Nearly every client sends one, so the first opens no lane."""
-        is_first, self._has_accepted = not self._has_accepted, True
-        everyone = self._routes.workers_for(request)
-        workers = (self._home, *self._wires.lanes) if is_first else everyone
-        gathering = self._gather(request, workers, self._answer)
-        if not (request.again or self._connection.acceptance):
+        """Nearly every client sends one, so the first opens no lane. Only the home may refuse."""
+        former = self._connection.acceptance
+        gathering = self._gather(request, [self._home], self._answer)
+        if not (request.again or former):
             self._first_accept = gathering
-        self._ask(gathering, workers, now)
-        if is_first and (accept := self._connection.acceptance):
-            gathering.awaited.update(laneless := [each for each in everyone if each not in workers])
+        self._ask(gathering, [self._home], now)
+        if (accept := self._connection.acceptance) is former or accept is None:
+            return
+        others = [each for each in self._routes.workers_for(request) if each != self._home]
+        laneless = [] if former else [each for each in others if each not in self._wires.lanes]
+        gathering.awaited.update(others)
+        self._ask(gathering, [each for each in others if each not in laneless], now)
+        if not former:
             self._wires.spread_accept(accept, laneless, partial(self._heard, gathering), now)
 
     def _gather(

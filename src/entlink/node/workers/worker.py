@@ -29,6 +29,7 @@ from entlink.node.workers.recorders import RecorderLanes
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
 from entlink.node.workers.switchboard import STALLED, Switchboard
+from entlink.node.workers.wildcards import SharedWildcards
 from entlink.storage.ledger import DiskLedger
 from entlink.wire.client_messages import Accept, Error, Hello, Operate, RunProgram
 from entlink.wire.recording import FIRST_BYTE
@@ -109,6 +110,7 @@ class Worker(Node):
         self._requests.ordering = names
         self._requests.handlers[Operate] = partial(self._operate, self._requests.handlers[Operate])
         self._clients.unread_accepts = board.unread_accepts[worker]
+        self._clients.wildcards = SharedWildcards(board, worker, self._homed)
         self._console.drain_wishes.share(board.drains, worker, self._homed)
         self._programs.halves = halves
         self._recorders = RecorderLanes(lambda: self.streams, share.others)
