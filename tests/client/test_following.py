@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 import pytest
 from msgspec.structs import replace
 
-from entlink.client import following
+from entlink.client import conversation, following
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.runtime.config.addresses import free_ports
@@ -181,6 +181,23 @@ def test_a_client_hangs_up_on_an_earlier_incarnation_at_the_same_address():
             rolled_back = await stage.node(HOST, 0)
             await until(lambda: len(rolled_back.clients) >= 3)
             assert not session.connected
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize("host", [HOST, STANDBY])
+def test_a_client_that_stays_away_joins_a_network_that_has_gone_back(monkeypatch, host):
+    monkeypatch.setattr(conversation, "INCARNATION_KEPT_NS", 200_000_000)
+
+    async def play():
+        async with staged() as stage:
+            moved, session = await stage.node(STANDBY, 1), stage.session()
+            await until(lambda: session.connected)
+            moved.die()
+            restored = await stage.node(host, 0)
+            await until(lambda: session.client_id in restored.clients and session.connected)
+            later = await stage.node(STANDBY if host == HOST else HOST, 1)
+            await until(lambda: session.client_id in later.clients and session.connected)
 
     asyncio.run(play())
 

@@ -6,9 +6,12 @@ from types import SimpleNamespace
 import pytest
 
 from entlink.cli.orders import _pruning
-from entlink.monitor.records import pages
+from entlink.cli.selecting import doubts_about
+from entlink.monitor.records import lacking_links, pages
 from entlink.runtime.recorder.asking import NoStore
+from entlink.runtime.setup import create_network
 from entlink.wire.queries import GetState, ListOrders, OrdersAnswer, Selection
+from tests.support.cluster import FAST
 from tests.support.recording import START_MS, Host, numbered, order
 
 
@@ -38,6 +41,28 @@ def test_pages_go_on_only_in_a_store_that_has_it_all(lacking):
                 list(found)
         else:
             assert sum(len(page.rows) for page in found) == len(orders)
+
+
+def test_a_first_page_is_not_taken_from_a_twin_on_the_word_of_another_store():
+    orders = numbered(map(order, range(1, 6)))
+    with closing(Host()) as first, closing(Host()) as twin:
+        for host, held in (first, orders), (twin, orders[:-1]):
+            host.send(*held)
+            host.vouch(of=orders)
+        store = FailingOver(first, twin)
+        assert not lacking_links(store, Selection(), ["a:b"])
+        with pytest.raises(NoStore, match=r"recorder\.1 may lack records of a:b"):
+            next(pages(store, ListOrders(), OrdersAnswer))
+
+
+def test_no_twin_vouches_for_the_pages_of_another_store(tmp_path):
+    layout, orders = create_network(tmp_path, {("a", "b"): FAST}), numbered(map(order, range(1, 6)))
+    with closing(Host()) as first, closing(Host()) as twin:
+        for host, held in (first, orders[:-1]), (twin, orders):
+            host.send(*held)
+            host.vouch(of=orders)
+        (page,) = pages(store := FailingOver(first, twin), ListOrders(), OrdersAnswer)
+        assert len(page.rows) == 4 and "recorder.0" in doubts_about(Selection(), layout, store)[0]
 
 
 def test_a_list_that_reaches_the_oldest_row_names_the_pruned_time():

@@ -4,6 +4,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 from contextlib import closing
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from entlink.records import feed
 from entlink.records.database import StoreError
 from entlink.records.tables import TABLES
+from entlink.runtime.recorder.service import latest_ms
 from entlink.wire.queries import Failure, FollowOrders, GetUsage, ListOrders
 from tests.support.recording import MEASURED, numbered, order
 
@@ -189,3 +191,9 @@ def test_a_flipped_bit_in_the_files_header_is_damage_or_harmless(open_host, tmp_
             assert error.is_damage
         else:
             assert len(host.rows()) == 2
+
+
+def test_a_restore_is_dated_by_the_nodes_if_the_recorders_clock_is_slow():
+    now_s = int(time.time())
+    assert latest_ms([now_s, now_s + 3600]) >= (now_s + 3601) * 1000
+    assert latest_ms([now_s, now_s - 3600]) <= time.time() * 1000

@@ -1,6 +1,9 @@
 """No store is given up until another has its bills."""
 
+import asyncio
+import os
 import shutil
+import signal
 import sqlite3
 import time
 from contextlib import closing
@@ -12,7 +15,9 @@ from entlink.runtime.config.export import export_host
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.recorders import load_url, twin_of
+from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.recorder.asking import NoStore, RecorderLine
 from entlink.runtime.recorder.leaving import records_at_stake
 from entlink.runtime.recorder.lines import CheckFile, Health, Refresh, Refreshed
 from entlink.runtime.setup import create_network
@@ -57,6 +62,38 @@ def test_a_recorder_that_is_down_stays_until_its_twin_has_filled_itself(make_clu
     assert capsys.readouterr().err.count(f"known to have the bills of {SECOND}") == 2
     supervisor.start(SECOND)
     eventually(lambda: command(layout, "recorder", "remove", SECOND) == 0)
+
+
+@pytest.mark.parametrize("are_disks_lost", [False, True])
+def test_a_recorder_that_is_down_stays_if_it_may_have_what_its_twin_lacks(
+    billed, capsys, are_disks_lost
+):
+    layout, supervisor = billed.layout, billed.supervisor
+    os.kill(first := supervisor.pids()[FIRST], signal.SIGSTOP)
+    try:
+        assert_serves(layout)
+        assert_stored(layout, 2, [SECOND])
+        supervisor.kill(SECOND)
+        for node in "ab" if are_disks_lost else "":
+            supervisor.wipe(node)
+    finally:
+        os.kill(first, signal.SIGCONT)
+    if are_disks_lost:
+        forget_at_nodes(billed)
+    assert_serves(layout)
+    assert command(layout, "recorder", "remove", SECOND) == (2 if are_disks_lost else 0)
+    assert (f"known to have the bills of {SECOND}" in capsys.readouterr().err) == are_disks_lost
+
+
+def test_a_recorder_of_an_earlier_release_is_named_as_that(billed):
+    async def ask_what_it_cannot_read():
+        keyrings = readable_keyrings(billed.layout, [FIRST])
+        line = await RecorderLine.open(load_network(billed.layout), FIRST, keyrings, PATIENCE_S)
+        line.health.nodes = None  # Release 0.6.0 does not say them.
+        await line.ask("a later release's request", Health)
+
+    with pytest.raises(NoStore, match="earlier release"):
+        asyncio.run(ask_what_it_cannot_read())
 
 
 @pytest.mark.parametrize("database", [FIRST, SECOND, THIRD])

@@ -111,8 +111,11 @@ def doubts_about(
     of: Selection, layout: Layout, store: BlockingStoreClient, *, with_refusals: bool = False
 ) -> list[str]:
     """Checks the names, and says if the store may lack some of the selected orders."""
+    first = store.client.recorder
     check_names(of, network := load_network(layout), store)
     if not (lacking := lacking_links(store, of, network.links, with_refusals=with_refusals)):
+        if first and first is not store.client.recorder:
+            return [f"{first.name} failed before it had said whether it lacks orders. Ask again."]
         return []
     if with_refusals and not lacking_links(store, of, network.links):
         silent = some(sorted(store.client.unanswered))

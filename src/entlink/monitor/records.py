@@ -46,13 +46,12 @@ def narrowed(of: Selection) -> Selection:
 
 
 def pages(store: BlockingStoreClient, question: Paged, kind: type[Page]) -> Iterator[Page]:
-    """Raises `NoStore` rather than go on in a store that may lack what the first one had."""
-    page, first = store.ask(question, kind), store.client.recorder
+    """Raises `NoStore` rather than go on in a store that may lack what the first one had.
+
+    That is the one which has answered any earlier question, such as what it lacks.
+    """
     while True:
-        yield page
-        if not page.next:
-            return
-        page = store.ask(replace(question, after=page.next), kind)
+        first, page = store.client.recorder, store.ask(question, kind)
         if first and (other := store.client.recorder) and other is not first:
             has_refusals = isinstance(question, queries.GetRefusals | queries.GetLevels)
             links = store.client.network.links
@@ -61,7 +60,10 @@ def pages(store: BlockingStoreClient, question: Paged, kind: type[Page]) -> Iter
                     f"{first.name} failed in the middle of its answer, and {other.name} may lack "
                     f"records of {first_of(lacking, _MAX_NAMED)}: ask again"
                 )
-            first = other
+        yield page
+        if not page.next:
+            return
+        question = replace(question, after=page.next)
 
 
 def lacking_links(

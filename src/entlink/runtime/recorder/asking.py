@@ -22,6 +22,7 @@ from entlink.wire.queries import Failure
 
 LEAST_SILENCE_S = 4 * lines.BEAT_S
 _UNKNOWN = "the recorder's files lack this node: export to its host, and reload"
+_OLD = "it runs an earlier release: finish the upgrade, or use that release's command"
 
 T = TypeVar("T")
 
@@ -95,6 +96,8 @@ class RecorderLine:
             raise NetworkError(response.message)
         self.close()
         why = getattr(response, "message", "its answer makes no sense")
+        if self.health.nodes is None and not isinstance(request, lines.Greeting):
+            why = f"{why}, and {_OLD}"
         self._failure = NoStore(f"{self.name}: {why}")
         raise self._failure
 

@@ -46,6 +46,11 @@ class Holdings:
             for link, theirs in earlier.coverage.items()
         )
 
+    def may_lack_since(self, since_s: float) -> bool:
+        """Whether it has a gap of its own, or any that ends after that time."""
+        ends_s = (end_s for each in self.coverage.values() for _, end_s in each.gaps)
+        return bool(self.lacking) or any(end_s > since_s for end_s in ends_s)
+
     def are_whole(self, links: Iterable[str]) -> bool:
         """Whether the links' own counts show that it lacks nothing since each began."""
         return not self.lacking and all(

@@ -15,7 +15,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.recorders import DATABASE
 from entlink.runtime.recorder.asking import NoStore, RecorderLine, call_all
 from entlink.runtime.recorder.holdings import Holdings
-from entlink.runtime.recorder.lines import Refresh, Refreshed
+from entlink.runtime.recorder.lines import GetHealth, Health, Refresh, Refreshed
 
 PATIENCE_S = 5
 _ATTEMPTS = 3
@@ -83,7 +83,9 @@ class _Inquiry:
             had = await self._ask(self._leavers, Holdings.of)
             for _ in self._leavers or [""]:  # Each round takes the bills one store further.
                 answers = await self._ask(self._lines, lambda at: at.ask(request, Refreshed))
-            unfetched = [n for n in self._leavers if not self._is_fetched(n, answers)]
+            is_any_down = not answers.keys() >= {*self._leavers}
+            stale = await self._with_later_gaps(answers) if is_any_down else ()
+            unfetched = [n for n in self._leavers if not self._is_fetched(n, answers, stale)]
             heirs = await self._ask(self._stayers if had else (), Holdings.of)
             unmatched = [n for n in had if not any(at.match(had[n]) for at in heirs.values())]
             if unfetched or not unmatched:
@@ -100,14 +102,31 @@ class _Inquiry:
             for name in sorted({*unfetched, *unmatched})
         ]
 
-    def _is_fetched(self, leaver: str, answers: dict[str, Refreshed]) -> bool:
-        """The nodes keep what the follower of a recorder that is down has lacked since."""
+    async def _with_later_gaps(self, answers: dict[str, Refreshed]) -> set[str]:
+        """The stores whose twins may have filled a gap since they were last in step."""
+
+        async def is_whole(line: RecorderLine) -> bool:
+            now_s = min(answers[line.name].wall_s.values(), default=0)
+            lag_s = (await line.ask(GetHealth(), Health)).twin_lag_s or 0
+            return not (await Holdings.of(line)).may_lack_since(now_s - lag_s)
+
+        found = await self._ask(answers, is_whole)
+        return {name for name in answers if not found.get(name)}
+
+    def _is_fetched(
+        self, leaver: str, answers: dict[str, Refreshed], stale: Collection[str]
+    ) -> bool:
+        """The nodes keep what the follower of a recorder that is down has lacked since.
+
+        A `stale` one has a gap, so they may not have.
+        """
         store = recorders.store_of(self._network, leaver)
         others = {name: each for name, each in answers.items() if name != leaver}
         return any(
-            name in self._stayers or self._is_fetched(name, others)
+            name in self._stayers or self._is_fetched(name, others, stale)
             for name, each in others.items()
-            if each.in_step_with == store and (each.is_in_step or leaver not in answers)
+            if each.in_step_with == store
+            and (each.is_in_step or (leaver not in answers and name not in stale))
         )
 
     async def _ask(

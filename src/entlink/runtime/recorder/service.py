@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import time
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from functools import partial
 from typing import cast
@@ -239,9 +240,9 @@ class Service:
 
         with suppress(StoreError, feed.BadQuestion):
             if await self.keeper.call(is_ahead):
-                await self.refresh(Refresh(None, APPLICATIONS_PATIENCE_S))
+                clocks_s = (await self.refresh(Refresh(None, APPLICATIONS_PATIENCE_S))).wall_s
                 if not self.settings.twin:
-                    after = feed.after_restore(question.after, time.time_ns() // MS)
+                    after = feed.after_restore(question.after, latest_ms(clocks_s.values()))
                     return replace(question, after=after)
         return question
 
@@ -284,3 +285,10 @@ class Service:
 
 class _Interrupted(Exception):
     """It ends all work on the store, which is then opened again."""
+
+
+def latest_ms(clocks_s: Iterable[int]) -> int:
+    """The nodes' clocks date the orders. Their readings are cut to seconds, twice over."""
+    now_ms = time.time_ns() // MS
+    ahead_s = max(clocks_s, default=0) - now_ms // 1000
+    return now_ms + (1000 * (ahead_s + 2) if ahead_s > 1 else 0)
