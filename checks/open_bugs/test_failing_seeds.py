@@ -23,10 +23,6 @@ def test_an_unreleased_only_qubit_costs_a_standing_order_no_more_periods_than_st
     assert_never("share_overstated", "archives", 1000007276)
 
 
-def test_orders_that_a_drained_node_holds_up_are_excused():
-    assert_never("chances_overstated", "waits", 1200010019, split=True)
-
-
 @pytest.mark.parametrize(
     "failure",
     [

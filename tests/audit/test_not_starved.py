@@ -226,6 +226,15 @@ def test_a_fault_that_leaves_the_link_serving_excuses_no_standstill(run, action,
     assert run.found() == {"standstill"}
 
 
+@pytest.mark.parametrize(
+    ("value", "until_s", "found"), [(1, 20, set()), (1, 5, {"standstill"}), (0, 20, {"standstill"})]
+)
+def test_only_a_moves_drain_of_a_node_excuses_a_standstill(run, value, until_s, found):
+    key_order_with_a_gap(run, 20)
+    run.fault("drain", "a", 2, until_s, value)
+    assert run.found() == found
+
+
 @fails_if("both_hosts_are_lost", "the audit does not know that the link waits for an operator")
 def test_an_order_may_stand_still_on_a_link_that_cannot_serve(run, both_hosts_are_lost):
     run.measure(2 * SECOND, run.submit(SECOND, KEY), 20)

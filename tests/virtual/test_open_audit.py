@@ -1,15 +1,17 @@
 """The audit blames the service for what a fault has done. Each is, or was, a known issue."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.sweep import case_of
+from entlink.lab.virtual.search.trial import run_case
 from entlink.model.orders import Terms
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import audited, key, link, recorded
 
 
-@fails_if("lets_a_few_through", "the audit allows 2 s to hear of a restart, unless all is lost")
+@pytest.mark.parametrize("lets_a_few_through", [False, True])
 def test_a_half_may_be_dropped_once_its_peers_restart_is_heard_of(lets_a_few_through):
     for seed in range(4):
         cluster = Cluster([link(success_prob=2e-6, fidelity=1.0, decay_ms=1e12)], seed=seed)
@@ -37,3 +39,10 @@ def test_an_heir_may_hear_unconfirmed_at_once_of_an_order_that_a_removal_stopped
         cluster.run(wait_s)
         cluster.finish()
         assert cluster.audit().violations == []
+
+
+def test_orders_that_a_drained_node_holds_up_are_excused():
+    case = case_of(seed := 1200010019, "waits", True)
+    for life in seed, *range(4):
+        found = {each.kind for each in run_case(replace(case, seed=life)).failures}
+        assert not found & {"chances_overstated", "standstill"}, life

@@ -4,6 +4,10 @@ from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.lab.audit.records import Fault
 
 TOLERATED_LOSS = 0.01
+_SMOTHERING_LOSS = 0.99
+"""Hardly any handshake gets through such a loss."""
+_DRAINS_FOR_MOVE = 1, 3
+"""These values of a `drain` hold measured orders back too."""
 _MOVES_NODE = frozenset({"move", "move_back"})
 LOSES_DISK = _MOVES_NODE | {"wipe", "rollback", "corrupt"}
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
@@ -78,12 +82,19 @@ def upsets_devices(fault: Fault) -> bool:
 
 
 def hides_restart(fault: Fault) -> bool:
-    """Whether it wholly hides a node's new run from the others. `Arrived` speaks for a move."""
+    """Whether it hides a node's new run from the others. `Arrived` speaks for a move."""
+    if fault.action == "loss":
+        return fault.value >= _SMOTHERING_LOSS
     return hides_hardware(fault) and fault.action not in _MOVES_NODE | {"dark", "drain_link"}
 
 
 def drains_link(fault: Fault) -> bool:
     return fault.action == "drain_link"
+
+
+def holds_up_measured_orders(fault: Fault) -> bool:
+    """Whether it is a drain in which a long one gets no pairs."""
+    return drains_link(fault) or (fault.action == "drain" and fault.value in _DRAINS_FOR_MOVE)
 
 
 def removes_link(fault: Fault) -> bool:

@@ -9,7 +9,6 @@ from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.disruptions import BRIEF_SHARE, Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.needs import need
-from entlink.lab.audit.evidence.spells import Spells
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth
 from entlink.lab.audit.promises.drains import may_wait
@@ -174,7 +173,7 @@ def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruption
     assert story.terms is not None
     if disruptions.outages(story.link).touch(start, end):
         return True
-    drained_ns = Spells(disruptions.drains(story.link)).length_within(start, end)
+    drained_ns = disruptions.holdups(story.link).length_within(start, end)
     if may_wait(story) and drained_ns > BRIEF_SHARE * story.terms.deadline_ms * MS:
         return True
     if any(

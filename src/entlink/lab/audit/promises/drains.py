@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from entlink.lab.audit.evidence.disruptions import RECOVERY_NS, Disruptions
+from entlink.lab.audit.evidence.disruptions import Disruptions
+from entlink.lab.audit.evidence.fault_times import RECOVERY_NS
 from entlink.lab.audit.evidence.links import MS
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth

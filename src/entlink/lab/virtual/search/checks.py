@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from entlink.client.order import ClientOrder
 from entlink.lab.audit import records
-from entlink.lab.audit.evidence.disruptions import RECOVERY_NS
+from entlink.lab.audit.evidence.fault_times import RECOVERY_NS
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
 from entlink.lab.audit.promises.tickets import TICKET_ID
