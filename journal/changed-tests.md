@@ -759,3 +759,9 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 ## Service levels
 
 Rule 11.8 of the independent check now expects a group once on each link, and lets a running standing order have more periods due than its row, up to those that it ordered. Rule 11.9 takes a limit's name for the cause `share`. Both follow [the fixes](bugs/levels-count-legs-and-acknowledgements.md).
+
+## Drains and losses in the audit
+
+- The audit excuses a standstill, and a long measured order's failure, during an injected drain for a move. Other drains of a node excuse neither. `test_orders_that_a_drained_node_holds_up_are_excused` now passes, so it plays five lives in the suite where it had up to 1,001. Each of them failed before.
+- An injected loss of 99% or more delays the 2 s in which a peer must hear of a restart, as a loss of 1 did.
+- `test_no_request_sleeps_once_its_wait_is_over` does not count a backlog as asleep, since a timer works that off.

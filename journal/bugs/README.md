@@ -608,11 +608,14 @@ A disk is full or damaged, or an end copies what it lacks.
 How records reach a store, and what becomes of them when it is busy, damaged or restored.
 
 - [A busy node outran its record stores](busy-node-outruns-its-stores.md)
+- [A recorder that was down could leave with the only copy of some bills](down-recorder-leaves-with-the-only-bills.md)
 - [One long note cut a node off from its recorders](long-note-cuts-node-off.md)
 - [One application's questions kept the stores from all others](look-ups-block-the-stores.md)
+- [One store vouched for a list that another gave](one-store-vouches-for-anothers-pages.md)
 - [A database's password was written to network.json](password-shown-by-cutting-a-url.md)
 - [A recorder dropped TLS, or crashed, with an ordinary database](recorder-drops-tls-or-misreads-text.md)
 - [Damage went unnoticed until the twin was damaged too](damage-waits-for-its-check.md)
+- [A slow recorder dated a restore too early](slow-recorder-dates-a-restore.md)
 - [A store did not notice that it had gone back](store-goes-back-unnoticed.md)
 - [A bill was empty and `complete` during `pg_restore`](bill-is-empty-during-a-restore.md)
 - [A full store called the hour of a running order `incomplete`](pruned-hour-of-a-running-order.md)
@@ -641,11 +644,13 @@ A node is short of CPU, or one client costs it too much.
 - [A flooded node's idle neighbour waited for syncs that never came](idle-neighbour-waits-for-syncs.md)
 - [A flood after an idle second seemed cheap](flood-after-idleness-seems-cheap.md)
 - [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
+- [A neighbour's return stalled the node's other links](peers-return-stalls-the-node.md)
 - [Quotes grew a node without limit](quote-flood-memory.md)
 - [A crowd's redials made outcomes late](redialling-crowd-makes-outcomes-late.md)
 - [Refusals for one link broke the connection for all](refusals-break-connection.md)
 - [Refusals for one link slowed the others](refusals-slow-other-links.md)
 - [An idle network that once fell behind stayed at full CPU](idle-network-never-calms-down.md)
+- [After a neighbour's return, a node hung up on clients over and over](shed-clients-all-repeat-at-once.md)
 - [A process that stalled for 100 ms had its link called down](stall-called-link-down.md)
 - [A slow disk was blamed on the CPU](slow-disk-blamed-on-cpu.md)
 - [`status` and the log said nothing of a slow disk](slow-disk-is-not-named.md)
@@ -684,6 +689,7 @@ Setting up, editing, reloading, draining and moving.
 - [Fewer qubits crashed a node with a standing order](fewer-qubits-crash-loop.md)
 - [`status` on the follower's host missed its lead's drain](follower-misses-leads-drain.md)
 - [A node's former host answered for it](former-host-answers-for-moved-node.md)
+- [Going back to copies locked running clients out](going-back-locks-running-clients-out.md)
 - [A node was stopped again when it moved back](hold-stays-on-former-host.md)
 - [A retention of 1e300 s passed `init` and killed every node](huge-retention.md)
 - [An interrupted removal could not be finished](interrupted-edit-is-not-finished.md)
@@ -915,6 +921,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A damaged credential made `status` call a node dead](bad-credential-says-down.md)
 - [One order was counted as both refused and failed](counted-twice.md)
 - [The dashboard and the report misled an operator](dashboard-misleads-operator.md)
+- [Commands did not say that a recorder was of an earlier release](earlier-recorder-is-not-named.md)
 - [`status` missed a dead station, and called a hub's serving links down](status-trusts-silence.md)
 - [The dashboard answered without its token](dashboard-no-token.md)
 - [A drained link was shown as serving](drained-link-shown-serving.md)
@@ -1023,6 +1030,7 @@ The driver interface and its conformance checks.
 
 Reading scenario files, replaying them, planning, and checking the records.
 
+- [The audit blamed the service for a move's drain, and for a restart that a loss hid](audit-blames-a-moves-drain.md)
 - [The audit excused what the promises do not](audit-excused-unfair-shares.md)
 - [The audit passed false chances on a full machine](audit-passes-false-chances-on-a-full-machine.md)
 - [A full machine raised its chances to the orders' confidence](full-machine-raises-its-chances.md)
@@ -1075,6 +1083,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A burst of `accept`s ended a hub](burst-of-accepts-ends-hub.md)
 - [A first `accept` holds up a `resume` (open)](first-accept-holds-up-a-resume.md)
 - [A full lane never held up its client](full-lane-never-holds-up-its-client.md)
+- [A hub confirmed an `accept` that it then refused](hub-confirms-an-accept-that-it-refuses.md)
 - [A hub admitted orders for a receiver that had closed](hub-gives-orders-to-closed-receiver.md)
 - [A hub told an application about another's pair](hub-reveals-other-applications-pairs.md)
 - [A hub never mended its deleted directory](hubs-deleted-directory-is-never-mended.md)
@@ -1117,6 +1126,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [The qlink adapter reported pairs that it had measured below their minimum](qlink-measures-below-minimum-fidelity.md)
 - [The qlink adapter raised on a void without pair IDs](qlink-raises-on-void-without-ids.md)
 - [The qlink adapter could not measure stored pairs on poor memories](qlink-refuses-to-measure-on-poor-memories.md)
+- [A stall shut a qlink adapter out of a sound link for five minutes](qlink-stays-refused-after-a-stall.md)
 - [`QubitGone` could mean that none of a program ran](qubit-gone-hides-that-nothing-ran.md)
 - [A refused program destroyed a departed client's qubits](refused-program-destroys-stored-qubits.md)
 - [A refused program ran after its successor](refused-program-runs-after-its-successor.md)
