@@ -1099,6 +1099,8 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A program that had run was refused as busy](busy-answer-hides-that-a-program-ran.md)
 - [A busy partner kept the other end from its half](busy-partner-starves-other-ends-programs.md)
 - [An idle node forgot its programs' results](idle-node-forgets-programs-results.md)
+- [A `post_routine` that measured inside a condition failed its role](netqasm-conditional-measure-in-post-routine.md)
+- [A NetQASM role that deadlocked on its own lock or queue hung the run](netqasm-deadlock-on-own-lock-hangs.md)
 - [Two roles kept halves of different pairs](netqasm-ends-keep-different-pairs.md)
 - [The fixes to NetQASM broke applications that had run](netqasm-fixes-broke-careless-applications.md)
 - [`flush(block=False)` blocked](netqasm-flush-without-blocking-hangs.md)

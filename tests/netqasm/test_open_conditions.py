@@ -1,10 +1,9 @@
-"""A pair that a `post_routine` measures inside a condition counts as held. It is a known issue."""
+"""Only the run shows whether a `post_routine` has measured its pair inside a condition."""
 
 import pytest
 
 from tests.netqasm.running import command, write
 from tests.netqasm.test_whole_sdk import roles_can_import_tests  # noqa: F401
-from tests.support.open_bugs import fails_if
 
 ROLE = """
 from tests.netqasm.sdk_cases import TRIES, NVHardwareConfig, Player, bits, one
@@ -25,7 +24,7 @@ with me.connect(**hardware) as conn, me.first_pair_is_slow():
 
 
 @pytest.mark.parametrize("is_nv", [False, True])
-@fails_if("is_conditional", "a `post_routine` with a condition: the SDK thinks the pair is held")
+@pytest.mark.parametrize("is_conditional", [False, True])
 def test_a_post_routine_may_measure_inside_a_condition(tmp_path, is_conditional, is_nv):
     """NV hardware moves the pair aside for a new qubit. Other hardware frees it for a new try."""
     role = ROLE.format(is_conditional=is_conditional, is_nv=is_nv)

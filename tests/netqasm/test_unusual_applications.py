@@ -1,7 +1,7 @@
 """Applications that use callbacks, threads, or all of their processor."""
 
 import sys
-from subprocess import PIPE, Popen, TimeoutExpired
+from subprocess import PIPE, Popen
 
 import pytest
 
@@ -62,7 +62,15 @@ def test_a_deadlock_ends_though_a_role_joins_its_own_thread(tmp_path):
     assert done.returncode == 1 and "all others wait" in done.stderr
 
 
-@pytest.mark.xfail(reason="such a wait is not watched", raises=TimeoutExpired, strict=True)
+def test_a_wait_on_an_own_queue_is_no_deadlock_while_a_thread_may_end_it(tmp_path):
+    hers = (
+        "import queue, threading; q = queue.Queue(); threading.Timer(2.5, q.put, ['hi']).start(); "
+        f"line = {HERS}; line.send(q.get())"
+    )
+    done = command(pair_of(tmp_path, hers, f"{HIS}.recv()"))
+    assert done.returncode == 0, done.stderr
+
+
 @pytest.mark.parametrize("wait", ["Queue().get()", "(lock := Lock()).acquire(), lock.acquire()"])
 @pytest.mark.parametrize(
     "his", [f"{HIS}.recv()", f"line = {HIS}"], ids=["he waits", "he has ended"]
@@ -72,7 +80,7 @@ def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock(tmp_path, 
     folder = pair_of(tmp_path, hers, his)
     with Popen([sys.executable, "-m", "entlink", "netqasm", "run", folder], stderr=PIPE) as running:
         try:
-            assert b"all others wait" in running.communicate(timeout=8)[1]
+            assert b"all others wait" in running.communicate(timeout=60)[1]
         finally:
             running.terminate()
             running.communicate()

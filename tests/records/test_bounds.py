@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import closing
 from random import Random
 
 import pytest
@@ -10,7 +11,7 @@ from entlink.records import sums, tables
 from entlink.records.database import StoreError
 from entlink.records.recorder import Recorder
 from entlink.wire import queries
-from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, numbered, order, span
+from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, Host, numbered, order, span
 
 DAY_MS = 24 * HOUR_MS
 
@@ -290,3 +291,16 @@ def test_sums_that_format_1_has_frozen_keep_their_figures_and_take_news(host):
         host.send(copy)
         (row,) = host.usage()
         assert (row.fulfilled, row.unconfirmed, row.state) == (*figures, "complete")
+
+
+@pytest.mark.xfail(reason="each page sorts its link's hour", raises=AssertionError, strict=True)
+def test_a_page_costs_no_more_in_a_busier_hour():
+    def steps_among(count):
+        with closing(Host()) as host:
+            host.send(*(order(number, at_ms=START_MS) for number in range(1, count + 1)))
+            steps = []
+            host.store.db._db.set_progress_handler(lambda: steps.append(None), 10)
+            host.ask(queries.ListOrders(limit=20))
+            return len(steps)
+
+    assert steps_among(2000) < 1.2 * steps_among(200)

@@ -73,6 +73,9 @@ class Executor(executor.Executor):
         outcomes._size = sys.maxsize
         self._shared_memories[app_id]._registers[RegisterName.M] = outcomes
 
+    def holds(self, app_id: int, address: int) -> bool:
+        return self._qubit_unit_modules[app_id][address] is not None
+
     def run_collected(self) -> None:
         self._collected, self._calls = None, 0
         self._open.close()

@@ -20,6 +20,18 @@ Method = Callable[..., Any]
 Reading = Callable[[Any], Any]
 
 
+class Probe(int):
+    """An operand that is read as its instruction runs."""
+
+    read: Callable[[], int]
+
+    def __int__(self) -> int:
+        return int(self.read())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return int, ()
+
+
 class Hook(int):
     """An operand that has the executor call `run` when it comes to the instruction."""
 

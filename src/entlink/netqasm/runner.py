@@ -17,6 +17,7 @@ from netqasm.sdk.connection import DebugConnection
 
 from entlink.netqasm.application import Application, ApplicationError
 from entlink.netqasm.connection import NetqasmConnection, get_qubit_state
+from entlink.netqasm.own_locks import watch_own_locks
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.results import plain
 from entlink.netqasm.sdk import mend_sdk
@@ -48,6 +49,7 @@ def run(application: Application, source: PairSource, logs: Path) -> dict[str, A
         source.end(source.role(role))
 
     _install(source, fail)
+    watch_own_locks(application.folder, source.deadlocks)
     sys.dont_write_bytecode = True  # The folder may be inside an installed package.
     sys.path.insert(0, os.fspath(application.folder))
     mains = {role.name: _main_of(role.name) for role in source.roles}

@@ -24,6 +24,7 @@ from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.futures import (
     Hook,
     Method,
+    Probe,
     check_of,
     fixed_for,
     mend_futures,
@@ -106,6 +107,16 @@ class Builder(builder.Builder):
         (operand := Hook()).run = run
         return ICmd(instruction=GenericInstr.SET, operands=[self._unused, operand])
 
+    @contextmanager
+    def _if_held(self, address: int) -> Iterator[None]:
+        """Skip the block if a branch that ran has freed the qubit, which the SDK cannot know."""
+        connection, end = self._connection, self._label_mgr.new_label(start_with="NOT_HELD")
+        (is_held := Probe()).read = lambda: connection.executor.holds(connection.app_id, address)
+        self._add(GenericInstr.SET, self._unused, is_held)
+        self._add(GenericInstr.BEZ, self._unused, Label(end))
+        yield
+        self.subrt_add_pending_command(BranchLabel(end))
+
     def register_with(self, future: Any) -> Any:
         """A register that has the future's value, until the next call."""
         if isinstance(future, RegFuture):
@@ -161,7 +172,8 @@ class Builder(builder.Builder):
             array.undefine()
             for qubit in qubits:
                 if qubit.active and not (params.sequential and params.post_routine):
-                    qubit.free(deactivate=False)
+                    with self._if_held(qubit.qubit_id):
+                        qubit.free(deactivate=False)
 
         self._build_cmds_free_up_qubit_location(0)  # On NV hardware, a qubit moves aside only once.
         with self.sdk_new_loop_until_context(params.max_tries) as loop:
@@ -223,6 +235,10 @@ class Builder(builder.Builder):
         """Right after an allocation, the SDK would take the new qubit for the one to move."""
         self._build_cmds_set_register_value(self._get_qubit_register(), virtual_address)
         super()._build_cmds_free_up_qubit_location(virtual_address)
+
+    def _build_cmds_move_qubit(self, source: int, target: int) -> None:
+        with self._if_held(source):
+            super()._build_cmds_move_qubit(source, target)
 
     def _create_ent_qubits(self, ent_info_slices: list[Any], sequential: bool) -> Any:
         """The SDK only asserts that these addresses are free."""
