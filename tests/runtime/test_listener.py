@@ -262,3 +262,17 @@ def test_no_other_application_waits_behind_a_crowd_that_hangs_up(rig):
     rig.until(lambda: rig.data[number])
     assert rig.loop.turns - turns <= 2
     rig.until(lambda: len(rig.closed) == len(crowd))
+
+
+def test_an_application_is_charged_for_the_work_of_its_hang_ups(rig, monkeypatch):
+    """Each takes 100 ms of CPU time, which costs a second, and so uses up the credit."""
+    monkeypatch.setattr(limits, "thread_time_ns", lambda: 100 * MS * len(rig.closed))
+    *leaving, (last, number) = (rig.greet() for _ in range(3))
+    other, others_number = rig.greet("other")
+    began = now_ns()
+    for client, _ in leaving:
+        client.close()
+    rig.until(lambda: len(rig.closed) == 2)
+    last.send(b"line\n"), other.send(b"line\n")
+    rig.until(lambda: rig.data[others_number] and rig.data[number])
+    assert now_ns() - began >= SECOND

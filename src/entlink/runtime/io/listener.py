@@ -167,7 +167,7 @@ class ClientListener(metaclass=Slotted):
         self._parties = defaultdict(_Party, {"": self._strangers})
         self._queued: dict[_Party, None] = {}
         self._lingering: deque[tuple[int, _Connection]] = deque()
-        self._gone: list[int] = []
+        self._gone: list[tuple[int, _Party]] = []
         self._handshakers: list[SideThread[_Answered]] = []
         cpus = os.sched_getaffinity(os.getppid())  # It may have pinned this node until it is busy.
         self._spare_handshakes = min(MAX_HANDSHAKE_THREADS, len(cpus) // 2 or 1)
@@ -202,8 +202,10 @@ class ClientListener(metaclass=Slotted):
                 self._take_turn(_next_in(party))
             if not party.queue:
                 del self._queued[party]
-        for number in self._gone:
+        for number, party in self._gone:
+            began = thread_time_ns()
             self._service.client_closed(number, now)
+            party.allowance.charge(thread_time_ns() - began, now_ns())
         self._gone.clear()
         self.wake_at = self._lingering[0][0] if self._lingering else NEVER
         for party in self._queued:
@@ -424,7 +426,7 @@ class ClientListener(metaclass=Slotted):
         connection.unsent.clear()
         connection.tls = None
         if not connection.closing:
-            self._gone.append(connection.number)
+            self._gone.append((connection.number, connection.party))
             self.wake_at = 0
 
 

@@ -74,7 +74,7 @@ class WorkerStreams(ClientListener):
         try:
             stream = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         except OSError:  # There is no descriptor left.
-            self._gone.append(number := next(self._numbers))
+            self._gone.append((number := next(self._numbers), self._strangers))
             self.wake_at = 0
             return number
         self._capacity += 1
