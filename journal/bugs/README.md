@@ -625,6 +625,7 @@ How records reach a store, and what becomes of them when it is busy, damaged or 
 
 A node is short of CPU, or one client costs it too much.
 
+- [A crowd that hung up at once stalled its node](hang-ups-are-not-charged.md)
 - [A node refused a burst for an overload that had ended two seconds before](old-price-refuses-a-burst.md)
 - [After a full machine, a lead kept an application's old lag](full-machine-leaves-lead-a-stale-lag.md)
 - [Thousands of ticket books stopped a link, and then its tickets](many-books-stop-a-link.md)

@@ -233,7 +233,7 @@ class Requests:
         if link and connection.owes_pong:
             self._clients.lags.ordered(connection, request.now, now)
             link.end.role.new_lags([connection.app], now)
-        if link and self._parking.orders:
+        if self._parking.orders and link:
             self._parking.hasten(link.end, name, now)
         is_retry = request.submitted < connection.greeted_at
         if link and (
