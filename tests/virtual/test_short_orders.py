@@ -203,7 +203,7 @@ def test_orders_that_are_too_short_are_seldom_judged_but_all_get_offers(monkeypa
     assert all(order.declined.counter_offers for order in orders)
     assert len(judged) < 100
     (served_link,) = cluster.nodes["a"].node.links
-    counted = {cause: series.count for (*_, cause), series in served_link.tally.setbacks.items()}
+    counted = {kind[3]: series.count for kind, series in served_link.tally.setbacks.items()}
     assert counted == Counter(order.declined.cause for order in orders)
 
 
