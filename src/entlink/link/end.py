@@ -10,7 +10,6 @@ from entlink.link.alarms import Alarms
 from entlink.link.archive_copy import ArchiveCopy
 from entlink.link.drain import LinkDrain
 from entlink.link.far_holds import FarHolds
-from entlink.link.hand_overs import STALLED_AT
 from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.fences import Fences
@@ -273,9 +272,9 @@ class End(metaclass=Slotted):
                 self.note_herald()
         while self._unnoted_delays:
             self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
-            if delay_ns > STALL_NS or self.host.load.hand_overs.cells[STALLED_AT]:
+            if delay_ns > STALL_NS or self.host.load.hand_overs.is_live:
                 late_ns = delay_ns - self.hardware.station.rtt_ns
-                self.host.load.hand_overs.heralded(late_ns, self.host.node, self.link, now)
+                self.host.load.hand_overs.heralded(late_ns, self.link, now)
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from entlink._native import RepeatBudget
 from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, Capacity
-from entlink.link.hand_overs import STALLED_AT, HandOvers
+from entlink.link.hand_overs import HandOvers
 from entlink.model.delays import STALL_NS, Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -122,8 +122,8 @@ class Load(metaclass=Slotted):
         if self._is_excused:
             self._is_excused, late_ns = False, 0
         # Until a node's first order, its late timers may be the work of starting.
-        if late_ns > STALL_NS and self._asked_at > -NEVER:
-            self.hand_overs.timer_ran_late(late_ns, now)
+        if (late_ns > STALL_NS or self.hand_overs.is_live) and self._asked_at > -NEVER:
+            self.hand_overs.timer_ran(late_ns, now - self._timed_at, now)
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         if self.look(now):
             self._own.timer_ran(late_ns, min(spans, 0.25))
@@ -147,7 +147,7 @@ class Load(metaclass=Slotted):
     def order_came(self, ticket: Ticket, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for that."""
         self._asked_at = now
-        if self.hand_overs.cells[STALLED_AT] or self.strain.stalls.part:
+        if self.hand_overs.is_live or self.strain.stalls.part:
             self.review_stalls(now)
         if self._probes:
             self._sample_at = min(self._sample_at, now + _PROBE_EVERY_NS)
@@ -161,7 +161,8 @@ class Load(metaclass=Slotted):
         return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
 
     def order_failed(self, *, has_stalled: bool) -> None:
-        self.hand_overs.failed()
+        if self.hand_overs.is_live:
+            self.hand_overs.failed()
         for capacity in self._capacities if has_stalled else ():
             capacity.missed()
 
@@ -313,5 +314,5 @@ class Load(metaclass=Slotted):
         name = self._machine.name if self._machine is not self._own else 0
         (shared, own_pace), late = self._paces, self._was_late
         self.strain = Strain(*shared, waits, late, name, self.hand_overs.stalls)
-        own = Strain(*own_pace, waits, late, name)
+        own = Strain(*own_pace, waits, late, name, self.hand_overs.own_stalls)
         self.own_strain = own if own != self.own_strain else self.own_strain

@@ -74,8 +74,10 @@ class Stalls(NamedTuple):
 
     def later_than(self, ns: float) -> float:
         """Between two lengths, and beyond the last, the part falls as a power of the length."""
-        if ns <= STALL_NS or not self.part:
-            return self.part
+        if not self.part:
+            return 0
+        if ns <= STALL_NS:
+            return min(self.part * math.pow(self.part / self.over_8_ms, 1 - max(ns, 0) / STALL_NS), 1)
         octaves = math.log2(ns / STALL_NS)
         n = min(int(octaves), len(self) - 2)
         return self[n] * math.pow(self[n + 1] / self[n], octaves - n)

@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, RECORD_CELLS = 23, 20
+CAPACITY_CELLS, RECORD_CELLS = 23, 32
 SHARED_CELLS = CAPACITY_CELLS + RECORD_CELLS
 
 

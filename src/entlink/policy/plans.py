@@ -57,7 +57,8 @@ _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
 _NEGLIGIBLE, _STALLED = 1e-4, 2e-3
 """Pairs wait for each other only while slow hand-overs, and stalls, cost so few of them."""
-_STEPS_IN_HAND_OVERS = 3
+import os
+_STEPS_IN_HAND_OVERS = float(os.environ.get("ST", 2))
 """From its admission to its verdict, an order is open to stalls as long as so many hand-overs."""
 _HERALDS_PER_FAILURE = 200
 """A full machine would rather have so many more heralds than one more failed order."""
