@@ -103,6 +103,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [What admission costs, and what is left](plain-orders.md)
 - [Chances when the host withholds CPU time](withheld-time.md)
 - [One record of a machine's hand-overs](one-record.md)
+- [A steady record of stalls](steady-record.md)
 - [A full machine on a real disk](busy-disk.md)
 - [Writers on a few CPUs](writers-apart.md)
 - [Why `fleeting`, `bright` and check 5.5 fell short](floors-traced.md)

@@ -765,3 +765,9 @@ Rule 11.8 of the independent check now expects a group once on each link, and le
 - The audit excuses a standstill, and a long measured order's failure, during an injected drain for a move. Other drains of a node excuse neither. `test_orders_that_a_drained_node_holds_up_are_excused` now passes, so it plays five lives in the suite where it had up to 1,001. Each of them failed before.
 - An injected loss of 99% or more delays the 2 s in which a peer must hear of a restart, as a loss of 1 did.
 - `test_no_request_sleeps_once_its_wait_is_over` does not count a backlog as asleep, since a timer works that off.
+
+## The steady record of stalls
+
+- The case `is_withheld` of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives` passes again, unchanged. So do those of a hub with time to spare and of an order with two grants, which is now in test_second_grants.py.
+- tests/link/test_hand_overs.py is rewritten for [the new record](steady-record.md). Its figures are now 0.7 of one wait's risk, with a longer tail, and a second after a spell it allows a part of 0.003. The tests of the deleted rules for lulls and for a lone node's link are replaced by tests of steadiness, of changes and of a node's own record.
+- `test_a_refusal_for_past_failures_offers_an_order_that_gets_in` gets its three failures from two pauses, as one pause no longer refuses anything.

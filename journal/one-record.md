@@ -79,6 +79,8 @@ The loss is nearly all in orders with deadlines of 50 ms, which are refused for 
 
 ## What is left
 
+[A later design](steady-record.md) mends the swings, the refusals under mild stalls and the floor of the first chances.
+
 - **The first second of a flood.** The orders of its first 15 ms are judged before anything is late. On 32 cores that lost a third of their time, a draft had 18 to 75 failures in that second, and hardly any excess later.
 - **The record swings.** On two virtual CPUs that lose a third of their time, it put the part of stalled hand-overs at 0.33, 0.004, 0.22 and 0.006 within three seconds. A high figure refuses every order, so few hand-overs correct it, and it then fades until orders get in and fail.
   Of 32 such lives, two to four fail more orders than chance allows, where none did before, although they fail 424 against 428 stated in all. This is a regression, with an expected failure. It may also explain the goodput that busy hosts lose, so a steadier estimate is the next thing to try.

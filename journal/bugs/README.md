@@ -1303,3 +1303,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An order that a removed link had refused became unconfirmed](refusal-of-a-removed-link-is-forgotten.md)
 - [A link stayed down for 1.7 s after a recalibration during a cut](recalibration-rests-its-greetings.md)
 - [A node whose disk stopped during its start looked paused](start-hangs-on-its-disk-in-silence.md)
+- [The record of stalls swung, and refused too much](record-of-stalls-swings.md)
+- [One pause of a reader had sure orders refused](one-pause-refuses-sure-orders.md)
+- [Ready pairs hid an order's second grant](ready-pairs-hide-a-grant.md)
+- [A flow's first chances were raised to the confidence](first-chances-had-a-floor.md)

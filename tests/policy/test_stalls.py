@@ -40,5 +40,5 @@ def test_lone_pairs_share_heralds_on_a_full_machine(decay_ms, least_ms):
 
 
 def test_a_full_machines_stalls_count_in_full():
-    stalling = FULL._replace(stalls=Stalls(0.6, 0.4, 0.2, 0.05, 0.005, 5e-4))
+    stalling = FULL._replace(stalls=Stalls(0.6, 0.6, 0.6, 0.4, 0.2, 0.05, 0.005, 5e-4))
     assert plan_for(link(decay_ms=260).calibration, 1.0, ONE_BY_ONE, stalling, FAIR).miss > 0.1

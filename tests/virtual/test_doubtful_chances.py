@@ -32,6 +32,18 @@ def test_the_first_orders_of_applications_with_uneven_delays_are_not_told_too_mu
     assert fmean(stated for stated, _ in results) < fmean(fulfilled for _, fulfilled in results)
 
 
+def test_uneven_pings_refuse_first_orders_and_even_ones_cost_them_no_chance():
+    def first_chances(least_us, most_us):
+        link = Link("a", "b", 8, 5, 100, 100_000, 0.002, 0.98, 30)
+        timing = Timing(stream=Span(least_us * US, most_us * US), local_devices=True)
+        brief = Terms("keep", 1, 0.86, 150, True, 5, use_within_ms=1)
+        lives = (Cluster([link], seed=seed, timing=timing) for seed in range(100))
+        return [stated for cluster in lives for stated, _ in burst(cluster, [brief])]
+
+    assert len(first_chances(20, 3000)) < 8
+    assert len(even := first_chances(700, 800)) == 100 and min(even) > 0.96
+
+
 def test_measured_orders_behind_a_slow_one_fail_together_but_no_more_often_than_stated():
     link = Link("a", "b", 8, 3, 100, 100_000, 1 / 3000, 0.98, 300, 0.99)
     slow, quick = (Terms("measure", 1, least, 50, confidence=0.5) for least in (0.985, 0.9))

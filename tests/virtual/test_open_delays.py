@@ -58,7 +58,7 @@ def risks_and_failures(life, is_withheld):
     return [1 - order.chance for order in admitted], failures
 
 
-@fails_if("is_withheld", "the risk of stalls fades while it has all orders refused")
+@pytest.mark.parametrize("is_withheld", [False, True])
 def test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives(is_withheld):
     for life in range(8 if is_withheld else 1):  # One life can be lucky.
         assert tail(*risks_and_failures(life, is_withheld)) > 1e-3

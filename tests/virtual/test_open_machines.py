@@ -33,9 +33,7 @@ def orders_at_a_hub(seed, stall_ms, per_link_s):
     return offer(cluster, per_link_s, 3, SPOKES)
 
 
-@fails_if(
-    "is_withheld", "in a spell of stalls, every herald is taken to be as late as a slow timer"
-)
+@pytest.mark.parametrize("is_withheld", [False, True])
 def test_a_hub_with_time_to_spare_serves_its_orders(is_withheld):
     for life in range(8 if is_withheld else 1):
         assert share_fulfilled(orders_at_a_hub(life, 10 * is_withheld, 12)) > 0.9

@@ -53,7 +53,7 @@ def test_brief_hiccups_do_not_prolong_a_spell_of_long_stalls(life):
     assert share_served_after(life, 0.12, after_s=2, hiccups_per_s=30) > 0.9
 
 
-@fails_if("are_long", "the record waits for a lull, and refusals leave it no hand-overs to see")
+@fails_if("are_long", "the delays that the stalls have swelled take half a second to fade")
 def test_links_serve_as_soon_as_a_spell_of_stalls_has_ended(are_long):
     for life in range(4):
         assert share_served_after(life, 0.12 if are_long else 0.01, after_s=0.25) > 0.9

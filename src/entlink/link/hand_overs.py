@@ -1,113 +1,177 @@
-"""A machine's record of its hand-overs: how many of them stall, and for how long."""
+"""A machine's record of its hand-overs: how many of them stall, and for how long.
+
+Stalls are too rare to show in one link's delays, yet each can fail an order. So a machine's nodes
+pool their waits. A timer waits just as a herald does, and counts too: timers meet far more stalls,
+and go on while orders are refused. The orders that fail then set how much the stalls count.
+journal/steady-record.md has the measurements.
+"""
 
 import math
 from zlib import crc32
 
 from entlink.link import wait_counts
-from entlink.link.wait_counts import MEMORY_NS, STALLED_AT, WAITS, Counts, WaitCounts, X
-from entlink.model.delays import NO_STALLS, STALL_LENGTHS_NS, STALL_NS, Stalls
+from entlink.link.wait_counts import (
+    CHANGED_AT,
+    LONGER,
+    MEMORY_NS,
+    STALLED_AT,
+    WAITS,
+    Counts,
+    WaitCounts,
+)
+from entlink.model.delays import BRIEF_LENGTHS, NO_STALLS, STALL_NS, WAIT_LENGTHS_NS, Stalls
 from entlink.model.machine import RECORD_CELLS, Machine
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, SECOND
 
-_LATE_AT, _NODE, _LINK, _FADED_AT, *_FADING = range(-RECORD_CELLS, -wait_counts.CELLS)
-_FAILED, _STATED, _READ_LATE, _TAKEN_LATE = _FADING
-_CALM_ONES = X("CALM", 100)
-_ENDS, _APPLICATIONS_SHARE = X("ENDS", 1), 2
-_SHARPNESS = X("SHARP", 4)
-_NEGLIGIBLE = 5e-4
-_BY_LUCK, _MOST_EXCESS = X("LUCK", 2), X("MOST", 2)
-_SAMPLE_NS = X("C", 7) * MS
-_TW = X("TW", 1)
+_CELLS = range(-RECORD_CELLS, -wait_counts.CELLS)
+_LATE_AT, _LAST_MET, _LINK, _TAKEN_AT, _ADMITTED_AT, _FADED_AT, *_FADING = _CELLS
+_EXCESS, _READ_LATE, _TAKEN_LATE = _FADING
+_OPEN_NS = 7 * MS
+"""A hand-over is open to a new stall for about so long, so that much time counts as one wait."""
 _OUTAGE_NS = 400 * MS
-_REVIEW_EVERY_NS = 20 * MS
-_OWN = X("OWN", 5)
-_G, _AIM, _LO, _HI = X("G", .1), X("AIM", 1), math.log(X("LO", .5)), math.log(X("HI", 6))
-_N1, _GW, _GP, _GUESS = X("N1", 1), X("GW", 0), X("GP", .5), (1, .99, .83, .24, .02, .001)
+"""So long a wait is no stall, and foretells none."""
+_CALM_ONES, _GUESSED_ONES, _GUESS_NS = 300, 3, 24 * MS
+"""So that its first few stalls do not decide all, the record begins with so many punctual waits,
+and so many of that length."""
+_PER_WAIT = 0.6
+"""The risk of a hand-over at both nodes, over that of one wait. The timers meet more stalls."""
+_APPLICATIONS_SHARE, _FEW = 2, 4
+"""An application may be slow or lie, so all together add at most so many times the nodes' risk."""
+_PER_FAILURE, _PER_STATED_FAILURE, _MOST_EXCESS = 0.1, -0.08, math.log(6)
+"""Failures beyond those stated raise the log of the risk by these steps, and so far."""
+_NONE_ADMITTED_NS, _EXCESS_FADING = 100 * MS, 6
+"""Refused orders cannot lower that. So it fades so many times as quickly while none gets in."""
+_STANDS_OUT = 5
+"""The surprise at which a node's stalls are its own, and not its machine's."""
+_NEGLIGIBLE, _REVIEW_EVERY_NS, _LULL_NS = 5e-4, 20 * MS, SECOND // 2
+
+
+def _outlasted(late_ns: int, weight: float) -> list[float]:
+    """The next stall will not be just as long as the last, so each counts in part as longer."""
+    return [weight / (1 + (ns / late_ns) ** 2 * (ns > STALL_NS)) for ns in WAIT_LENGTHS_NS]
+
+
+_GUESS = _outlasted(_GUESS_NS, _GUESSED_ONES)
 
 
 class HandOvers:
+    __slots__ = (
+        "_changed_at", "_counted_at", "_eased_at", "_is_shared", "_last_taken", "_machine",
+        "_met_at", "_own", "_review_at", "_stands_out", "cells", "is_live", "stalls",
+    )  # fmt: skip
+
     def __init__(self, machine: Machine) -> None:
-        self.cells, self.stalls, self.own_stalls = machine.cells, NO_STALLS, NO_STALLS
-        self.links = 1
-        self.eased_at = 0
-        self._machine = WaitCounts(machine.cells)
-        self._own = WaitCounts([0.0] * wait_counts.CELLS)
+        self.cells, self.stalls = machine.cells, NO_STALLS
+        self.is_live = False
+        """Whether there are stalls on record. Until then, only late timers need be counted."""
+        self._machine, self._own = WaitCounts(machine.cells), WaitCounts([0.0] * wait_counts.CELLS)
         self._is_shared, self._stands_out = machine.nodes > 2, False
-        self._watched, self._review_at, self._key, self._counted_at = 0.5, 0, 0, 0
-        self._shared = NO_STALLS
-
-    def heralded(self, late_ns: int, link: str, now: int) -> None:
-        cells = self.cells
-        if STALL_NS < late_ns < _OUTAGE_NS and cells[_LATE_AT] and now - cells[_LATE_AT] < MEMORY_NS:
-            key = crc32(link.encode())
-            is_again = cells[_LINK] == key and now - late_ns > self._own.cells[STALLED_AT]
-            cells[_LINK] = key
-            if not is_again:
-                cells[_READ_LATE] += 1
-                self._stalled(late_ns, 1, now)
-                return
-        self._punctual(1)
-
-    def timer_ran(self, late_ns: int, since_ns: int, now: int) -> None:
-        if STALL_NS < late_ns < _OUTAGE_NS:
-            self.cells[_LATE_AT] = now
-            self._stalled(late_ns, _TW * _SAMPLE_NS / max(min(since_ns - late_ns, late_ns), _SAMPLE_NS), now)
-        else:
-            self._punctual(_TW * min(since_ns, _SAMPLE_NS) / _SAMPLE_NS)
-
-    def _punctual(self, waits: float) -> None:
-        self._own.cells[WAITS] += waits
-        self.cells[WAITS] += waits
-
-    def _stalled(self, late_ns: int, waits: float, now: int) -> None:
-        longer = [
-            waits / (1 + (ns / late_ns) ** _SHARPNESS * (ns > STALL_NS))
-            for ns in STALL_LENGTHS_NS
-        ]
-        self._own.add(late_ns, waits, longer, now)
-        is_again = self._is_shared and self.cells[_NODE] == self._key and now - late_ns > self._counted_at
-        self._key = self.cells[_NODE] = float(now)
-        if not (is_again and self.cells[STALLED_AT]) and not self._stands_out:
-            self._counted_at = now
-            self._machine.add(late_ns, waits, longer, now)
-        self._review_at = 0
-
-    def taken(self, late_ns: int) -> None:
-        if STALL_NS < late_ns < HANDOVER_LIMIT_NS:
-            self.cells[_TAKEN_LATE] += 1
-
-    def admitted(self, chance: float) -> None:
-        self.cells[_FAILED] = max(self.cells[_FAILED] - _G * _AIM * (1 - chance), _LO)
-
-    def failed(self) -> None:
-        self.cells[_FAILED] = min(self.cells[_FAILED] + _G, _HI)
+        self._review_at = self._counted_at = self._eased_at = 0
+        self._met_at, self._changed_at, self._last_taken = -1.0, 0.0, ("", 0.0)
 
     @property
-    def is_live(self):
-        return self.cells[STALLED_AT] or self._own.cells[STALLED_AT]
+    def own_stalls(self) -> Stalls:
+        """Those that the machine's other nodes do not know of."""
+        return self.stalls if self._stands_out else NO_STALLS
+
+    def heralded(self, late_ns: int, link: str, now: int) -> None:
+        """A node has read a herald so much later than a round trip to the station would take.
+
+        Slow messages are each link's own matter, so this counts only beside late timers.
+        """
+        cells = self.cells
+        if late_ns <= STALL_NS:
+            self._waited(late_ns, 1)
+        elif late_ns < _OUTAGE_NS and cells[_LATE_AT] and now - cells[_LATE_AT] < MEMORY_NS:
+            last, cells[_LINK] = cells[_LINK], crc32(link.encode())
+            if last != cells[_LINK] or now - late_ns < self._own.cells[STALLED_AT]:
+                cells[_READ_LATE] += 1
+                self._stalled(late_ns, 1, now)
+
+    def timer_ran(self, late_ns: int, since_last_ns: int, now: int) -> None:
+        if late_ns <= STALL_NS:
+            self._waited(late_ns, min(since_last_ns / _OPEN_NS, 1))
+        elif late_ns < _OUTAGE_NS:  # A long stall is likelier to meet one of a few timers.
+            self.cells[_LATE_AT] = now
+            self._stalled(
+                late_ns, _OPEN_NS / max(min(since_last_ns - late_ns, late_ns), _OPEN_NS), now
+            )
+
+    def taken(self, late_ns: int, app: str, now: int) -> None:
+        """An application has taken pairs so late. That of one alone is only its own lag."""
+        cells, is_the_nodes = self.cells, now - late_ns < self._own.cells[STALLED_AT]
+        if STALL_NS < late_ns < HANDOVER_LIMIT_NS and self.is_live and not is_the_nodes:
+            cells[_TAKEN_LATE] += self._last_taken != (app, cells[_TAKEN_AT])
+            self._last_taken, cells[_TAKEN_AT] = (app, float(now)), now
+
+    def admitted(self, chance: float) -> None:
+        self.cells[_ADMITTED_AT] = self.cells[_FADED_AT]
+        self._add_excess(_PER_STATED_FAILURE * (1 - chance))
+
+    def failed(self) -> None:
+        """Stalls harm orders in more ways than plans know, so they then count for more."""
+        if self.is_live:
+            self._add_excess(_PER_FAILURE)
+
+    def eased(self, now: int) -> None:
+        """An overload or a spell of lateness has ended, so its stalls will hardly return."""
+        self._eased_at = now
 
     def review(self, now: int) -> bool:
-        if now < self._review_at:
+        """Returns whether `stalls` has changed by more than a wobble."""
+        if not (self.is_live or self.cells[STALLED_AT]) or now < self._review_at:
             return False
         self._review_at, cells = now + _REVIEW_EVERY_NS, self.cells
         fading, cells[_FADED_AT] = math.exp(min(cells[_FADED_AT] - now, 0) / MEMORY_NS), now
         for cell in _FADING:
             cells[cell] *= fading
-        own, shared = self._own.review(now), self._machine.review(now)
-        self._stands_out = self._is_shared and own.stalls > 3 and own.surprise(shared._replace(waits=shared.waits + 10 * _CALM_ONES * (shared.stalls < 2))) > _OWN / (1 + self._stands_out)
-        old, new = self.stalls, self._estimate(own if self._stands_out else shared)
-        is_near = all(abs(a - b) < b / 3 + _NEGLIGIBLE for a, b in zip(new, old, strict=True))
+        if now - cells[_ADMITTED_AT] > _NONE_ADMITTED_NS:
+            cells[_EXCESS] *= fading**_EXCESS_FADING
+        for each in self._own, self._machine:
+            if each.cells[STALLED_AT] <= min(self._eased_at, now - _LULL_NS):
+                each.forget()
+        shared = self._machine.review(now)
+        if cells[CHANGED_AT] > self._changed_at and not self._stands_out:
+            self._own.forget()  # A node's few waits would show the machine's change far later.
+        own, self._changed_at = self._own.review(now), cells[CHANGED_AT]
+        self.is_live = bool(cells[STALLED_AT] or self._own.cells[STALLED_AT])
+        others = shared if shared.stalls > 1 else Counts(3 * own.waits)
+        stood_out, old = self._stands_out, self.stalls
+        self._stands_out = self._is_shared and own.surprise(others) > _STANDS_OUT / (1 + stood_out)
+        new = self._estimate(own if self._stands_out else shared)
+        is_near = all(abs(a - b) < b / 4 + _NEGLIGIBLE for a, b in zip(new, old, strict=True))
         self.stalls = old if is_near and old.part and new.part else new
-        self.own_stalls = self.stalls if self._stands_out else NO_STALLS
-        return self.stalls != old
+        return self.stalls != old or self._stands_out != stood_out
 
     def _estimate(self, counts: Counts) -> Stalls:
-        if counts.stalls <= _N1 or min(counts.longer) <= 0:
+        """One late wait foretells none. Another node may be clearing the counts."""
+        if counts.longer[BRIEF_LENGTHS] <= 1 or min(counts.stalls, *counts.longer) <= 0:
             return NO_STALLS
-        failed, stated, read, taken = self.cells[_FAILED : _TAKEN_LATE + 1]
-        excess = (failed + _BY_LUCK) / (stated + _BY_LUCK)
-        times = _ENDS * (1 + min((taken + X("AP", 2)) / (read + 4), _APPLICATIONS_SHARE))
-        times *= math.exp(failed)
-        times *= (1 - _N1 / counts.stalls) / (counts.waits + _CALM_ONES)
-        return Stalls(*[-math.expm1(-(each + _GW * guess / counts.stalls ** _GP) * times) for each, guess in zip(counts.longer, _GUESS)])
+        excess, read, taken = [self.cells[cell] for cell in _FADING]
+        times = 1 + min((taken + _FEW / 2) / (read + _FEW), _APPLICATIONS_SHARE)
+        times *= _PER_WAIT * math.exp(excess) / (counts.waits + _CALM_ONES)
+        doubt = 1 / math.sqrt(max(counts.stalls, 1))
+        longer = [each + doubt * more for each, more in zip(counts.longer, _GUESS, strict=True)]
+        return Stalls(*[-math.expm1(-each * times) for each in longer])
+
+    def _waited(self, late_ns: int, weight: float) -> None:
+        for cells in self.cells, self._own.cells:
+            cells[WAITS] += weight
+            if late_ns > WAIT_LENGTHS_NS[0]:
+                for n in range(BRIEF_LENGTHS):
+                    cells[LONGER + n] += weight * (late_ns > WAIT_LENGTHS_NS[n])
+
+    def _stalled(self, late_ns: int, weight: float, now: int) -> None:
+        """The stalls of one node alone are not those of all the others."""
+        cells, longer = self.cells, _outlasted(late_ns, weight)
+        self._own.add_stall(late_ns, longer, now)
+        is_again = cells[_LAST_MET] == self._met_at and now - late_ns > self._counted_at
+        cells[_LAST_MET] = self._met_at = float(now)
+        if not (self._stands_out or (is_again and self._is_shared and cells[STALLED_AT])):
+            self._counted_at = now
+            self._machine.add_stall(late_ns, longer, now)
+        self.is_live, self._review_at = True, 0
+
+    def _add_excess(self, step: float) -> None:
+        self.cells[_EXCESS] = min(max(self.cells[_EXCESS] + step, 0), _MOST_EXCESS)

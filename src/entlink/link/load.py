@@ -10,6 +10,7 @@ from collections.abc import Callable
 from entlink._native import RepeatBudget
 from entlink.link.capacity import MACHINE, PROCESS, WATCHED_TO, Capacity
 from entlink.link.hand_overs import HandOvers
+from entlink.link.wait_counts import STALLED_AT
 from entlink.model.delays import STALL_NS, Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -147,7 +148,7 @@ class Load(metaclass=Slotted):
     def order_came(self, ticket: Ticket, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for that."""
         self._asked_at = now
-        if self.hand_overs.is_live or self.strain.stalls.part:
+        if self.hand_overs.is_live or self.hand_overs.cells[STALLED_AT]:
             self.review_stalls(now)
         if self._probes:
             self._sample_at = min(self._sample_at, now + _PROBE_EVERY_NS)
@@ -161,8 +162,7 @@ class Load(metaclass=Slotted):
         return self._overdraft_ns(is_own, SAVED_TURNS * (is_own and self.strain.gap_ns > 0), now)
 
     def order_failed(self, *, has_stalled: bool) -> None:
-        if self.hand_overs.is_live:
-            self.hand_overs.failed()
+        self.hand_overs.failed()
         for capacity in self._capacities if has_stalled else ():
             capacity.missed()
 
@@ -229,7 +229,7 @@ class Load(metaclass=Slotted):
         elif old.delay_ns > 0 == delay_ns or self.own_strain.delay_ns > 0 == own[1]:
             self.announce()
         if old.delay_ns > 0 == delay_ns:
-            self.hand_overs.eased_at = now
+            self.hand_overs.eased(now)
         self.began_at = min(self.began_at, now) if gap_ns else NEVER
         self.budget.patience_ns = _PATIENCE_PER_DELAY * delay_ns
         self._paces = (gap_ns, delay_ns), own[:2]
@@ -276,6 +276,7 @@ class Load(metaclass=Slotted):
 
     def _calm(self, now: int) -> None:
         self.calmed_at = now
+        self.hand_overs.eased(now)
         for retime in self.on_calm:
             retime(now)
         self.announce()

@@ -17,7 +17,8 @@ SOUND_SYNC_NS = 2 * MS
 """A disk that is this quick is not to blame, even if all other steps are quicker."""
 STALL_NS = 4 * MS
 """A shorter wait for a CPU is a part of the usual delays."""
-STALL_LENGTHS_NS = tuple(STALL_NS << octave for octave in range(6))
+WAIT_LENGTHS_NS, BRIEF_LENGTHS = tuple(MS << octave for octave in range(8)), 2
+"""The first so many are shorter than a stall, but matter to the briefest pairs."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _STEPS = [0, *(int(STEP**power) for power in range(192))]
@@ -63,9 +64,12 @@ def pooled(own: Delay, machine_ns: int) -> Delay:
 
 
 class Stalls(NamedTuple):
-    """The parts of a machine's hand-overs that stall for longer than each of `STALL_LENGTHS_NS`."""
+    """The parts of a machine's hand-overs that wait for longer than each of `WAIT_LENGTHS_NS`."""
 
+    over_1_ms: float = 0
+    over_2_ms: float = 0
     part: float = 0
+    """Those that wait for over `STALL_NS`. If there are none, all the figures are 0."""
     over_8_ms: float = 0
     over_16_ms: float = 0
     over_32_ms: float = 0
@@ -74,19 +78,17 @@ class Stalls(NamedTuple):
 
     def later_than(self, ns: float) -> float:
         """Between two lengths, and beyond the last, the part falls as a power of the length."""
-        if not self.part:
-            return 0
-        if ns <= STALL_NS:
-            return min(self.part * math.pow(self.part / self.over_8_ms, 1 - max(ns, 0) / STALL_NS), 1)
-        octaves = math.log2(ns / STALL_NS)
+        if ns <= MS or not self.part:
+            return self.over_1_ms
+        octaves = math.log2(ns / MS)
         n = min(int(octaves), len(self) - 2)
         return self[n] * math.pow(self[n + 1] / self[n], octaves - n)
 
     def exceeded_by(self, chance: float) -> float:
-        for ns, (more, fewer) in zip(STALL_LENGTHS_NS, pairwise(self), strict=False):
+        for ns, (more, fewer) in zip(WAIT_LENGTHS_NS, pairwise(self), strict=False):
             if more > chance >= fewer:
                 return ns * 2 ** math.log(more / chance, more / fewer)
-        return STALL_LENGTHS_NS[-1] * (self.part > chance)
+        return WAIT_LENGTHS_NS[-1] * (self.part > chance)
 
     def without(self, delay: Delay) -> Delay:
         """A link's few samples may have met a stall or two, which would then count twice."""

@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, RECORD_CELLS = 23, 32
+CAPACITY_CELLS, RECORD_CELLS = 23, 39
 SHARED_CELLS = CAPACITY_CELLS + RECORD_CELLS
 
 

@@ -26,6 +26,8 @@ _PING_GAP_NS, _PINGS_AT_ONCE = MS, 8
 _SAMPLED, _GOLDEN_RATIO = 64, 0.6180339887
 """A lag is the whole application's, so only about so many of its connections are pinged again."""
 _LEAST_NS = 100 * US
+_EVEN_NS, _UNEVEN_NS = MS // 2, 3 * MS
+"""Every plan allows for pings that differ by the first. Software adds up to the second each way."""
 _MISSED_BY = 3
 """A missed hand-over shows only that it would have taken longer than it had."""
 
@@ -37,18 +39,24 @@ class _LagSamples:
     retime_at: int = 0
     slow_since: int = NEVER
     last_ns: int = 0
+    last_ping_ns: int = 0
 
     def distrust_ns(self, now: int) -> int:
         """Quick pings must not hide a slow reader, so they wait half as long as it has been so."""
         return min((now - self.slow_since) // 2, _LONGEST_DISTRUST_NS)
 
-    def guess(self, round_trip_ns: int, now: int) -> None:
+    def guess(self, round_trip_ns: int, took_ns: int, now: int) -> None:
         """Before the first hand-over, each ping replaces all that earlier ones showed.
 
-        Pairs go one way, and their time limit loses the other to doubt about the clock.
+        Pairs go one way, and their time limit loses the other to doubt about the clock. The best
+        ping counts as usual. The latest `took_ns`, and the last two show how uneven they are.
         """
         self.taking = Samples(round_trip_ns)
         self.taking.add(round_trip_ns, now)
+        was_paused = self.last_ping_ns > took_ns + 2 * _UNEVEN_NS
+        range_ns, self.last_ping_ns = abs(took_ns - self.last_ping_ns * (not was_paused)), took_ns
+        more_ns = min(2 * max(range_ns - _EVEN_NS, 0), 3 * round_trip_ns, _UNEVEN_NS)
+        self.taking.delay = Delay(round_trip_ns, round_trip_ns + more_ns)
         self._assume_overstay(round_trip_ns, 3 * round_trip_ns)
 
     def correct(self, round_trip_ns: int, is_first: bool, now: int) -> None:
@@ -130,7 +138,7 @@ class Lags:
             state.slow_since = min(state.slow_since, now)
             state.retime_at = now + state.distrust_ns(now)
         if after_ns > STALL_NS:
-            self._load.hand_overs.taken(after_ns - state.taking.delay.usual_ns)
+            self._load.hand_overs.taken(after_ns - state.taking.delay.usual_ns, app, now)
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
@@ -227,17 +235,19 @@ class Lags:
         round_trip_ns = min(took_ns, pinging.best_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
-        self.believe(client.app, round_trip_ns, not pinging.pause_ns, now)
+        self.believe(client.app, round_trip_ns, not pinging.pause_ns, now, took_ns)
         return round_trip_ns
 
-    def believe(self, app: str, round_trip_ns: int, is_first: bool, now: int) -> None:
+    def believe(
+        self, app: str, round_trip_ns: int, is_first: bool, now: int, took_ns: int = 0
+    ) -> None:
         """A ping of one of the application's connections has taken so long."""
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _LagSamples())
             if state.last_ns:
                 state.correct(round_trip_ns, is_first, now)
             else:
-                state.guess(round_trip_ns, now)
+                state.guess(round_trip_ns, took_ns or round_trip_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
             if self.by_app[app] != before:

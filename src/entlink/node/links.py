@@ -146,7 +146,6 @@ class NodeLinks(metaclass=Slotted):
 
     def configure(self, config: NodeConfig, now: int) -> None:
         self._take_on(config, now)
-        self._host.load.hand_overs.links = len(config.links)
         if self._host.uses_tickets != config.tickets:
             self._host.uses_tickets = config.tickets
             self.tell_condition(self, now)

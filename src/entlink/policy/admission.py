@@ -51,8 +51,6 @@ _MOST_ALLOWANCE = 0.03
 SHORT_QUEUE = 3
 _IN_VAIN = 0.95
 """No job waits if the first in the queue is this sure to outlast its patience."""
-_TRIED_AFTER = 4
-"""The delays of a flow's applications are known once so many of its orders have ended."""
 _RISKY = 0.2
 """A job is risky if it would use up this part of the risk that its confidence allows."""
 
@@ -435,10 +433,7 @@ class Admission(Schedule):
         if job.starts is not None:
             wanted = starts.allowance(entry)
         entry.allowance = max(min(wanted, chance - confidence), 0)
-        spare = chance - confidence - entry.allowance
-        if flow.ended < _TRIED_AFTER:  # This refuses no order, as only orders can settle the doubt.
-            spare -= min(chance * plan.untried_miss, spare)
-        chance = min(confidence + spare, MOST_CONFIDENT)
+        chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)  # Sums round off.
         if is_free:
             return Judgement(chance, None, entry, changes)
         if takes_the_reserve(self, entry, now):

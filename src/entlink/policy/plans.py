@@ -53,13 +53,10 @@ NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
-_UNTRIED_NS = 3 * MS
-"""A few pings cannot rule out hand-overs of about this length."""
 _NEGLIGIBLE, _STALLED = 1e-4, 2e-3
 """Pairs wait for each other only while slow hand-overs, and stalls, cost so few of them."""
-import os
-_STEPS_IN_HAND_OVERS = float(os.environ.get("ST", 2))
-"""From its admission to its verdict, an order is open to stalls as long as so many hand-overs."""
+_STEPS_IN_HAND_OVERS = 1.8
+"""From its answer to its verdict, an order is open to stalls as long as so many hand-overs."""
 _HERALDS_PER_FAILURE = 200
 """A full machine would rather have so many more heralds than one more failed order."""
 _ACK_RIDES_NS = 25 * MS
@@ -133,11 +130,6 @@ class Plan:
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
 
     @property
-    def untried_miss(self) -> float:
-        """The chance that an application whose pings were quick is too slow for such pairs."""
-        return math.exp(-self.recipe.life_ns / _UNTRIED_NS) if self.recipe else 0.0
-
-    @property
     def taking_over_ns(self) -> int:
         """How long a job that this one passes is still served. A stream takes a trip longer."""
         return self.opening_ns if self.recipe else 2 * self.opening_ns + self.regrant_ns
@@ -197,6 +189,9 @@ class Plan:
         if self.is_set or warm_ns < recipe.cutoff_ns or not 0 < ready < self.pairs - 2:
             return late
         mean, variance, third = self._work(self.pairs - ready, [(self.kept_ns, ready)]).time
+        # Ready pairs spare the order no grant.
+        pauses = (self.pairs - 1) // self.grant - (self.pairs - ready - 1) // self.grant
+        mean += pauses * self.regrant_ns
         spread_ns = math.sqrt(ready) / source.rate_beside(ready)
         return min(late, risk(mean, variance + spread_ns**2, third, limit))
 
@@ -399,7 +394,8 @@ def _plan(
         lost += stalls.later_than(life_ns - patience_ns) * min(stalls_met, heralds - 1)
         # The link's delays and the machine's stalls are two views of the same hand-overs.
         miss = max(miss, lost)
-        miss += _STEPS_IN_HAND_OVERS * stalls.later_than(left_ns - law.left()[0]) * grants
+        spare_ns = max(int(left_ns - law.left()[0]), STALL_NS)  # Its steps include briefer waits.
+        miss += _STEPS_IN_HAND_OVERS * stalls.later_than(spare_ns) * grants
     return Plan(
         source,
         terms.pairs,

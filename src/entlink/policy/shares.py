@@ -76,8 +76,6 @@ class Flow(Struct, eq=False):
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
-    ended: int = 0
-    """How many of the flow's admitted orders have ended."""
     rests_until: int = 0
     denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
@@ -224,7 +222,7 @@ class Shares(metaclass=Slotted):
     def unseat(self, job: Job, now: int) -> None:
         """Once a flow's last order has left, the flow is in the way only for that order's hold."""
         if flow := self.seated.pop(job, None):
-            flow.queued, flow.ended = flow.queued - 1, flow.ended + 1
+            flow.queued -= 1
             if not flow.queued and self._in_the_way and self._in_the_way[0] is flow:
                 self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
 

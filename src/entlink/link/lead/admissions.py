@@ -271,7 +271,7 @@ class Admissions:
             if request.holder is None:
                 self._answer(ticket, Quote(chance), now)
             else:
-                if end.host.load.hand_overs.is_live and not job.terms.periods:
+                if job.delays.stalls.part and not job.terms.periods:
                     end.host.load.hand_overs.admitted(chance)
                 self._admit(request, request.holder, job, chance, link_now, now)
 

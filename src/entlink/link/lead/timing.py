@@ -115,14 +115,14 @@ class Timings:
             herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
         stalls, waits = (strain.stalls, strain.waits) if with_stalls else (NO_STALLS, _NONE)
-        if waits.usual_ns > 2 * STALL_NS:  # It takes no failed order to show such a shortage.
-            herald = slower(herald, waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         taking, overstay = slower(own.taking, far.taking), slower(own.overstay, far.overstay)
         if stalls.part:
             herald, taking = stalls.without(herald), stalls.without(taking)
+        if waits.usual_ns > 4 * STALL_NS:  # A starved node has too few turns to fill the record.
+            herald = slower(herald, waits)
         if full_ns := strain.delay_ns:
             herald, taking = pooled(herald, full_ns), pooled(taking, full_ns)
             overstay = pooled(overstay, 2 * full_ns)

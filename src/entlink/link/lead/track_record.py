@@ -37,10 +37,12 @@ class _Debt:
     """This time is on the link's clock."""
     together: int = 0
     rests_since: int = 0
+    has_recurred: bool = False
+    """Until failures recur, they may all be one pause's, which says nothing of the next order."""
 
     @property
     def risk(self) -> float:
-        return max(self.failures - _FORGIVEN, 0) / _ORDERS
+        return max(self.failures - _FORGIVEN, 0) / _ORDERS * self.has_recurred
 
 
 class TrackRecord:
@@ -54,19 +56,22 @@ class TrackRecord:
         self._counted.forget_before(now - _MEMORY_NS)
 
     def failed(self, record: Record, now: int, *, by_the_link: bool) -> bool:
-        """Count a failure once. Returns whether it was new."""
+        """Count a failure once. Returns whether it is new, and says anything of the machine.
+
+        It does not if the applications have all the debt that they can answer for.
+        """
         if record.opened in self._counted:
             return False
         self.excuse(record, now)
         key = _account_of(record.ticket)
         debt = self._debts.get(key) or _Debt()
         if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
-            debt.failed_at, debt.together = now, 0
+            debt.failed_at, debt.together, debt.has_recurred = now, 0, debt.failures > 0
         debt.together, debt.rests_since = debt.together + 1, now
         most = _MOST if by_the_link else max(_MOST_OF_THEIR_OWN, debt.failures)
         debt.failures = min(debt.failures + (debt.together <= _TOGETHER), most)
         self._debts.put(key, debt, now)
-        return True
+        return by_the_link or debt.failures < most
 
     def objection(self, ticket: Ticket, now: int) -> Quote | None:
         """A debt refuses the orders whose confidence it rules out, until rests have lowered it."""

@@ -1,13 +1,14 @@
-"""An order that is told too high a chance. It is a known issue."""
+"""An order's chance counts the pause before each of its grants, even if pairs are ready."""
+
+import pytest
 
 from entlink.model.orders import Terms
 from tests.support.answers import answered, lasting, started
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import run_to_end
 from tests.virtual.test_open_machines import assert_failures_as_stated
 
 
-@fails_if("needs_two_grants", "its plan leaves out the syncs before its second grant")
+@pytest.mark.parametrize("needs_two_grants", [False, True])
 def test_a_large_order_on_slow_disks_is_told_a_true_chance(needs_two_grants):
     cluster, orders = started(lasting(1e-3, qubits=200)), []
     for node in "ab":
