@@ -771,3 +771,10 @@ Rule 11.8 of the independent check now expects a group once on each link, and le
 - The case `is_withheld` of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives` passes again, unchanged. So do those of a hub with time to spare and of an order with two grants, which is now in test_second_grants.py.
 - tests/link/test_hand_overs.py is rewritten for [the new record](steady-record.md). Its figures are now 0.7 of one wait's risk, with a longer tail, and a second after a spell it allows a part of 0.003. The tests of the deleted rules for lulls and for a lone node's link are replaced by tests of steadiness, of changes and of a node's own record.
 - `test_a_refusal_for_past_failures_offers_an_order_that_gets_in` gets its three failures from two pauses, as one pause no longer refuses anything.
+
+## Windows
+
+- The tests of test_open_windows.py, and those of test_open_costs.py about windows, pass unchanged in test_calendar_of_windows.py.
+- The audit no longer calls a link idle, for an order with a deadline of over 2 s, if a window lies before that deadline. It already counted others' bookings so. `window_denied` passes over an order that was rightly refused for `max_duration`.
+- A plot does not judge a group whose window still holds an earlier set. The small link that it compares with would let the group wait for those qubits, round after round.
+- A kept ledger's reservations are expected to have the defaults of any fields that were added since.

@@ -24,7 +24,7 @@ The figures below are from the virtual cluster, on a link of 200 pairs a second 
 | The sums of 4,096 windows | Merge the orders into them for each question, which is about 2 ms for each of 30 questions in a refusal. | Walk the orders, and scan the windows' sums between them without a loop in Python. |
 
 **Wrong guesses.** The first version let a window cover only its own part of its orders' time, as with qubits. That charges the rest for queued orders that merely take turns.
-And `policy/` did not shrink. The cases that went were a line or two each, and most of the bugs were cases that had never been written.
+And `policy/` grew by about 500 lines, where it was meant to shrink. The cases that went were a line or two each, and most of the bugs were cases that had never been written.
 
 **The circle** of imports had two edges. A window held its own account of shares, which admission now keeps, and `starts.py` named the queue's type, where it now states what it needs of one. A contract of import-linter keeps it so.
 

@@ -146,6 +146,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A full CPU ignored windows](full-cpu-ignored-windows.md)
 - [Sets with named starts kept a window's orders out](named-starts-kept-windows-orders-out.md)
 - [A newcomer could hold no qubit beside a flow of large sets](newcomer-could-hold-no-qubit.md)
+- [Several small standing orders kept a window's orders out](small-standing-orders-kept-a-window-out.md)
 - [A limit lost count](limit-loses-count.md)
 - [Advice was not tried against the rule that admits](advice-was-not-tried.md)
 - [A free start was too short, and a quote knew no ticket](free-start-and-ticket-quote.md)

@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cost import cost_of
+from entlink.link.lead import windows as lead_windows
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import US
-from tests.support.answers import answered, ending, lasting, refusal, started
+from tests.support.answers import answered, ending, lasting, quote, refusal, started
 from tests.support.virtual import ONE_PAIR, SENSING, key, link
-from tests.support.windows import DAY_S, HOUR_S, Desk, fulfilled, poisson
+from tests.support.windows import APPS, DAY_S, HOUR_S, Desk, fulfilled, poisson
 from tests.virtual.test_limits import limit
 
 QUICK = lasting(1e-3)
@@ -122,6 +123,35 @@ def test_a_windows_orders_pass_sets_that_name_their_start(app, start_ms, for_ms)
         cluster.run(27)
         orders += own
     assert fulfilled(orders) > 0.95 * len(orders)
+
+
+def turns(pairs, period_ms, hold_ms, periods=20):
+    return Terms.standing(pairs, 0.8, period_ms, periods, hold_ms=hold_ms)
+
+
+BESIDE_TURNS = {
+    "standing": (turns(4, 300, 20, 6), 3 * [turns(4, 3000, 150)] + 2 * [turns(4, 1000, 50)]),
+    "short": (Terms("measure", 10, 0.8, 500), [turns(4, 3000, 150), turns(2, 3000, 2700)]),
+    "hold": (
+        held(8, 3000),
+        [turns(n, 1000, ms) for n, ms in ((1, 50), (2, 500), (2, 50), (4, 50))]
+        + [turns(2, 3000, 2700)],
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", BESIDE_TURNS)
+def test_many_small_standing_orders_keep_no_order_out_of_a_window(kind):
+    (own, others), cluster = BESIDE_TURNS[kind], started(lasting(decay_ms=60_000))
+    reserve(cluster)
+    if kind == "hold":
+        reserve(cluster, "key", pairs_per_s=30, qubits=3)
+        assert refusal(cluster, key(1200, 60_000), "key", window="w") is None
+    admitted = [answered(cluster, each, APPS[n % 2 + 1]) for n, each in enumerate(others)]
+    assert sum(bool(order.chance) for order in admitted) >= 2
+    for _ in range(30):
+        assert quote(cluster, own, window="w").reason is None
+        cluster.run(0.17)
 
 
 @pytest.mark.parametrize("node", "ab")
@@ -291,3 +321,13 @@ def test_a_refused_long_order_costs_little_more_with_a_full_calendar(is_full):
         return bytecodes(cluster, lambda: refusal(cluster, key(100 * DAY_S, 1000 * DAY_S)))
 
     assert cost(with_windows(300 if is_full else 12)) < 3 * cost(with_windows(10))
+
+
+def test_a_restart_sizes_no_window_again():
+    def cost(count):
+        cluster = with_windows(count)
+        cluster.inject("kill", "b", for_s=0.1)
+        found = cost_of(cluster, lambda: cluster.run(1)).by_function
+        return sum(n for code, n in found.items() if code.co_filename == lead_windows.__file__)
+
+    assert cost(300) - cost(10) < 290 * 60

@@ -187,9 +187,9 @@ class Calendar:
     def _last_start(self, new: Demand, now: int) -> int:
         """A window's order could wait until then for its earlier holds, so it need not.
 
-        They overlap only within the next second, and only where no other window is in the way.
+        They overlap only within the next second, which the link may promise in full.
         """
-        if not new.holds_in or self._slices.any_near_but(new.holds_in):
+        if not new.holds_in:
             return now
         spare_ns = max(1 - new.part / new.holds_in.part, 0) * (new.ends - now)
         return now + int(min(spare_ns, NEWCOMER_WAITS_NS))
@@ -234,6 +234,14 @@ class Calendar:
                 return None
             return self._qubits.peak(self._holds(longer_ns, now, new), later)
 
+        if now < span.starts and new.holds_in and self._slices.any_near_but(new.holds_in):
+            soon = Claim("", 0, min(span.starts, now + NEWCOMER_WAITS_NS), now)
+            overlap = self._holds_outside(new, now, now).starts == now
+            if (
+                overlap
+                and sum(self._qubits.peak(self._holds(BRIEF_HOLD_NS, now, new), soon)) > qubits
+            ):
+                return False
         if lasting := held(LENT_NS, LENT_NS):
             lent = _LONG_LOANS * (lasting[0] < qubits * reserve * _LONG_LOANS + 1)
             if holds_too_many(qubits, sum(lasting), 0, reserve * (1 - lent)):
@@ -335,17 +343,15 @@ class Calendar:
         return min(self.unused(long, until, own, now) + later, 1)
 
     def spared(self, job: Job, is_modest: bool, long: list[Demand], now: int) -> float:
-        """The same for a queued job. One that is due early need leave no more than it can.
+        """The same for a queued job, until it is due.
 
         A short job leaves less or none, as far as their orders could wait for it. In case their
         first is tight, a flood has that excuse only for two jobs, which are likely to be in time.
         """
+        if not self._slices.any_before(job.deadline):
+            return 0.0
         if (limit := max(job.deadline - now, 1)) > NEWCOMER_WAITS_NS:
-            part = self.spared_until(job, job.deadline, long, now)
-            if job.early_ns and now < job.due:
-                needs = 1 - self._reserve - self.spared_until(job, job.due, long, now)
-                part = min(part, 1 - self._reserve - needs * (job.due - now) / limit)
-            return part
+            return self.spared_until(job, job.due if now < job.due else job.deadline, long, now)
         part = self.unused(long, job.deadline, job.window, now)
         is_sure = job.terms.confidence >= _SURE  # Any other may well run on until its deadline.
         if not (part and (is_modest or (is_sure and len(self._queue.entries) < 2))):
@@ -363,7 +369,9 @@ class Calendar:
         assert window is not None
         if new.qubits and self._holds_outside(new, self._last_start(new, now), now).starts == now:
             return None
-        is_steady = job.terms.mode == "measure" or bool(job.terms.periods)
+        is_steady = demands.is_long(job.terms) and (
+            job.terms.mode == "measure" or bool(job.terms.periods)
+        )
         kept, backlog_ns = self._meters.in_window(job, window, self._slices.near, now)
         free = self.unclaimed(window, now, new.ends, is_steady=is_steady) - kept
         if not demands.is_long(job.terms):
@@ -372,6 +380,11 @@ class Calendar:
         if early_ns > 0 and not job.terms.periods and plan.alone.time[0] <= free * (ends - now):
             return early_ns
         return 0 if new.part <= free else None
+
+    def windows_leave_the_reserve(self, now: int) -> bool:
+        span, qubits = Claim("", 0, NEVER, now), most_held(self._queue.held.qubits, self._reserve)
+        part, held = self._beside("part", None, span), self._beside("qubits", None, span)
+        return part <= 1 - self._reserve and held <= qubits
 
     def judge_window(
         self, new: Slice, whole_ns: int, limits: Limits | None, now: int

@@ -61,7 +61,10 @@ def _holds_up_bookings(schedule: Schedule, entry: Entry, now: int) -> bool:
 def _costs_to_standing(
     schedule: Schedule, entry: Entry, is_modest: bool, now: int
 ) -> _Costs | None:
-    """As `costs_of_holds`. Half of each standing order's credit is kept for modest flows."""
+    """As `costs_of_holds`. Half of each standing order's credit is kept for modest flows.
+
+    Other slow holds pay as if the windows held their qubits, so those need not pay for them.
+    """
     plan, queue, costs = entry.plan, schedule.queue, []
     ends = now + entry.start_ns + entry.time[0]
     first = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
@@ -73,7 +76,12 @@ def _costs_to_standing(
     keep = 0 if is_modest else 0.5
     for booking in schedule.standing.bookings.values():
         by = entry.expires + plan.kept_ns
-        cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in fullest])
+        beside, (_, qubits) = fullest, booking.windows
+        if qubits and entry.job.window not in (None, booking.job.window):
+            beside = [[]]
+        elif qubits and plan.kept_ns > BRIEF_HOLD_NS:
+            beside = [[*holds, (by - now, round(qubits))] for holds in fullest]
+        cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in beside])
         cost = max(cost - booking.spared_for(entry.job, for_ns), 0)
         if cost > max(booking.credit(for_ns, keep, now), 0):
             return None

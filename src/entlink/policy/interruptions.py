@@ -26,6 +26,8 @@ class TurnSeries(NamedTuple):
     period_ns: int
     turns: int
     each: Cumulants
+    hold: tuple[int, float] = 0, 0.0
+    """How long a slow hold lasts, and how much of `each` it takes bit by bit in that time."""
 
 
 class Gaps(NamedTuple):
@@ -47,17 +49,19 @@ class Interruptions:
         if limit <= self.free_ns:
             return NOTHING
         mean, variance, third = self._wasted
-        for first_ns, period_ns, turns, each in self._series:
+        for first_ns, period_ns, turns, each, (kept_ns, slowed_ns) in self._series:
             if (count := min(math.ceil((limit - first_ns) / period_ns), turns)) > 0:
                 mean += count * each[0]
                 variance += count * each[1]
                 third += count * each[2]
+                if (since_ns := limit - first_ns - (count - 1) * period_ns) < kept_ns:
+                    mean -= slowed_ns * (1 - since_ns / kept_ns)
         return mean, variance, third
 
     def risk(self, mean: float, variance: float, third: float, limit: float) -> float:
         """As `duration.risk`, for work that is done in the gaps."""
         points, late = {limit, min(self.free_ns, limit)}, 1.0
-        for first_ns, period_ns, _, _ in self._series[:_SERIES_TRIED]:
+        for first_ns, period_ns, *_ in self._series[:_SERIES_TRIED]:
             points.add(first_ns + (limit - first_ns) // period_ns * period_ns)
         for point in points:
             if point > 0:

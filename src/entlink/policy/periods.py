@@ -101,19 +101,17 @@ def best_share(link: Calibration, terms: Terms, delays: Delays) -> float:
     return promise(min(rhythm.risk for rhythm in _rhythms(link, 1.0, terms, delays)), terms)
 
 
-def cost_of_windows(rhythm: Rhythm, part: float, qubits: float) -> float:
-    """The part of its periods that the order loses if windows use all their time or qubits."""
-    if part <= 0 and qubits <= 0:
-        return 0.0
-    return _cost_of_windows(rhythm, round(part, 2), round(qubits))
-
-
 @lru_cache(maxsize=256)
-def _cost_of_windows(rhythm: Rhythm, part: float, qubits: int) -> float:
+def cost_of_windows(rhythm: Rhythm, before_ns: int, part: float, qubits: int) -> float:
+    """How much likelier a miss is if windows take that part of a period, or hold those qubits.
+
+    Other turns take `before_ns` of the period anyway.
+    """
     period_ns, every = rhythm.period_ns, rhythm.plan.source.qubits
-    uses: list[Holds] = [[], [(part * period_ns, every)], [(2 * period_ns, min(qubits, every))]]
-    head_ns = rhythm.lead_ns - rhythm.switch_ns
-    late = [rhythm.late([rhythm.window_ns], holds, head_ns)[0] for holds in uses]
+    uses: list[tuple[float, Holds]] = [(0, []), (part * period_ns, [])]
+    uses.append((0, [(2 * period_ns, min(qubits, every))]))
+    head_ns, window_ns = rhythm.lead_ns - rhythm.switch_ns, rhythm.window_ns - before_ns
+    late = [rhythm.late([max(window_ns - ns, 0)], holds, head_ns)[0] for ns, holds in uses]
     return max(late) - late[0]
 
 

@@ -236,7 +236,8 @@ class Schedule(ABC):
         """The part of the link for which the open windows may yet book orders or hold qubits."""
         if not self.slices.near:
             return 0.0
-        own = [h for h in self.held.by_half.values() if h.job and h.job.holds_in not in (None, but)]
+        near, held = self.slices.near, self.held.by_half.values()
+        own = [h for h in held if h.job and h.job.holds_in in near and h.job.holds_in is not but]
         holds = sorted([(float(h.free_at - now), h.count) for h in own if h.free_at > now])
         unused = self.calendar.unused(self.calendar.in_windows(now), now, but, now)
         return max(unused - 1 + self.speed(holds, _HOLDS_AHEAD_NS), 0)

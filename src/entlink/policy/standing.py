@@ -24,7 +24,7 @@ from entlink.policy.interruptions import (
 )
 from entlink.policy.job import Job
 from entlink.policy.periods import LEEWAY, Rhythm, cost_of_windows, follow
-from entlink.policy.plans import Plan
+from entlink.policy.plans import BRIEF_HOLD_NS, Plan
 from entlink.policy.service import Holds
 
 _MOST_CREDIT = 1.0
@@ -84,7 +84,7 @@ class Booking:
     @property
     def spared(self) -> float:
         """The part of its periods that only windows' orders may cost the order."""
-        cost = cost_of_windows(self.rhythm, *self.windows)
+        cost = self.cost_of_windows(*self.windows)
         return cost and min(cost, max(1 - self.job.share - self.risk, 0))
 
     def spared_for(self, job: Job, for_ns: float) -> float:
@@ -93,10 +93,17 @@ class Booking:
             return 0.0
         return self.spared * max(for_ns / self.rhythm.period_ns, 1)
 
+    def cost_of_windows(self, part: float, qubits: float) -> float:
+        """The part of its periods that it loses if windows use all of their time or qubits."""
+        if part <= 0 and qubits <= 0:
+            return 0.0
+        before_ns = int(self.before[0]) if self.before else 0
+        return cost_of_windows(self.shared, before_ns, round(part, 2), round(qubits))
+
     def can_spare(self, part: float, qubits: float) -> bool:
         """Whether the order would keep its share beside windows of that size."""
-        cost = cost_of_windows(self.rhythm, part, qubits)
-        return cost <= max(1 - self.job.share - self.risk, self.risk * LEEWAY)
+        slack = max(1 - self.job.share - self.risk, self.risk * LEEWAY)
+        return self.cost_of_windows(part, qubits) <= slack
 
     def take_figures(self, placed: "Booking") -> None:
         self.shared, self.others_hold = placed.shared, placed.others_hold
@@ -275,6 +282,15 @@ class Trial:
         self.steps = place([new, *self.others])
         self._beside = standing, standing.additions
 
+    def takes_from_windows(self) -> bool:
+        """Whether the new order leaves another too few periods to spare for the windows."""
+        bookings = self._beside[0].bookings
+        return self.new.job.window is None and any(
+            not each.can_spare(*each.windows) and bookings[each.job].can_spare(*each.windows)
+            for each in self.others
+            if each.job in bookings
+        )
+
     def holds_for(self, standing: Standing, new: Booking) -> bool:
         """Whether the trial is still valid. An order that has ended only makes it more cautious."""
         return self._beside == (standing, standing.additions) and self.new.rhythm == new.rhythm
@@ -295,8 +311,7 @@ def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterat
             continue
         rhythm, others = booking.rhythm, [other for other in bookings if other is not booking]
         if others:
-            sets = max([b.kept_ns for b in others]), sum([b.rhythm.plan.pairs for b in others])
-            rhythm = follow(rhythm._replace(beside=(sets,)))
+            rhythm = follow(rhythm._replace(beside=_holds_of(others)))
         booking.shared, booking.risk, booking.before = rhythm, rhythm.risk, None
         booking.others_hold = math.ceil(held - booking.held - 1e-9)
         if before := {other: (0, other.cadence.periods) for other in bookings[:index]}:
@@ -304,7 +319,17 @@ def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterat
             booking.before = _interruptions([rhythm.plan], before).within(rhythm.window_ns)
             later = follow(rhythm._replace(switch_ns=rhythm.switch_ns + int(booking.before[0])))
             booking.risk = min(max(later.risk, rhythm.risk + booking.late([]) - alone), 1)
+        booking.cost_of_windows(*booking.windows)  # It is slow, and is now remembered.
         yield booking
+
+
+def _holds_of(bookings: list[Booking]) -> tuple[tuple[float, int], ...]:
+    """Their sets, as if all had just come. Holds of about the same length count as the longest."""
+    lots: dict[int, tuple[float, int]] = {}
+    for each in bookings:
+        kept_ns, pairs = lots.get(lot := int(each.kept_ns // BRIEF_HOLD_NS).bit_length(), (0, 0))
+        lots[lot] = max(kept_ns, each.kept_ns), pairs + each.rhythm.plan.pairs
+    return tuple(sorted(lots.values()))
 
 
 def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) -> Interruptions:
@@ -323,10 +348,12 @@ def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) ->
         (mean, variance, third), kept_ns = booking.shared.busy, int(booking.kept_ns)
         held = booking.rhythm.plan.pairs + booking.others_hold
         mean += booking.rhythm.switch_ns
-        mean += max([slowing_ns(plan, held, kept_ns) + lost[0] for plan, lost in wastes.items()])
-        series.append(
-            TurnSeries(first_ns, booking.cadence.period_ns, turns, (mean, variance, third))
-        )
+        slowed = {plan: slowing_ns(plan, held, kept_ns) for plan in wastes}
+        mean += max([slowed[plan] + lost[0] for plan, lost in wastes.items()])
+        is_even = kept_ns > max(BRIEF_HOLD_NS, *[p.alone.time[0] * p.is_set for p in wastes])
+        hold = (kept_ns, min(slowed.values())) if is_even else (0, 0.0)
+        each = mean, variance, third
+        series.append(TurnSeries(first_ns, booking.cadence.period_ns, turns, each, hold))
     mean, variance, third = map(sum, zip(*(wastes[plan][1] for plan in plans), strict=True))
     return Interruptions(series, (mean, variance, third))
 

@@ -33,7 +33,7 @@ from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.job import Job
 from entlink.policy.margins import MOST_CONFIDENT, TIGHT
-from entlink.policy.periods import best_share, cost_of_windows, most_for, promise, rhythm_for
+from entlink.policy.periods import best_share, most_for, promise, rhythm_for
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
@@ -108,8 +108,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if not (is_within and calendar.has_qubits(demand, schedule.reserve, now)):
         return refuse(schedule, job, share, Cause.RESERVE, now)
     schedule.allow_for_windows(new, now)
-    risk = new.risk + cost_of_windows(rhythm, *new.windows)
-    if (share := promise(risk, terms)) < terms.confidence:
+    risk = new.risk + new.cost_of_windows(*new.windows)
+    if (share := promise(risk, terms)) < terms.confidence or trial.takes_from_windows():
         return refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)

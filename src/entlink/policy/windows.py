@@ -92,6 +92,11 @@ class Slices:
         claim = self.claim(of, window)
         return [claim._replace(amount=-claim.amount)]
 
+    def any_before(self, until: int) -> bool:
+        """Whether a window is near, or starts before that time on the link's clock."""
+        first = self._coming[0].starts if self._coming else NEVER
+        return bool(self.near) or first < until - self.lag_ns
+
     def any_near_but(self, own: Slice | None) -> bool:
         return len(self.near) > (own in self.near)
 

@@ -47,14 +47,23 @@ class LeadWindows:
         self._end, self._epochs, self._policy, self._is_whole = end, epochs, policy, is_whole
         self._guard, self._granted = guard, granted
         self._slices: dict[str, Slice] = {}
+        self._sized: dict[str, Window | None] = {}  # as they were when their slices were made
+        self._sized_for = policy.calibrated
         self.unmet_ns: dict[Window, int] = {}
         """For how long the link has been unable to honour each of these open windows."""
 
     def follow(self, changed: Iterable[Window] | None, now: int) -> None:
         """Bring these windows, or all, up to date in the policy. Each keeps what it has learnt."""
         windows, link, slices = self._end.book.windows, self._policy.calibrated, self._slices
-        names = [*slices, *windows] if changed is None else [each.name for each in changed]
-        for name in dict.fromkeys(names):
+        if link != self._sized_for:
+            self._sized, self._sized_for, changed = dict.fromkeys(self._sized), link, None
+        if changed is None:
+            names = sorted({name for name, _ in windows.items() ^ self._sized.items()})
+            self._sized = {**windows}
+        else:
+            names = [each.name for each in changed]
+            self._sized |= {name: windows.get(name) for name in names}
+        for name in names:
             if (window := windows.get(name)) is None or window.ended:
                 slices.pop(name, None)
                 continue
@@ -63,7 +72,7 @@ class LeadWindows:
                 old.part, old.qubits = new.part, new.qubits
             else:
                 slices[name] = new
-        if names:
+        if names or slices or self._policy.slices.all:
             self._guard.read_clock(now)
             calendar = [*slices.values()], self._end.clock.at_least(now)
             self._guard.run("a change of windows", now, self._policy.set_windows, *calendar)
@@ -71,6 +80,8 @@ class LeadWindows:
     def beyond_the_hardware(self, now: int) -> dict[Window, Reason]:
         """The windows that a new calibration cannot honour beside the reserve."""
         self._guard.read_clock(now)
+        if self._policy.calendar.windows_leave_the_reserve(self._end.clock.at_least(now)):
+            return {}
         return _beyond(self._begun_by(NEVER), self._policy.calibrated, self._policy.reserve)
 
     def keep_house(self, now: int) -> dict[Window, Reason]:

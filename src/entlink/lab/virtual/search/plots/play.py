@@ -114,6 +114,8 @@ class Play:
             return False
         size = window.step.pairs_per_s, window.step.qubits
         before = self._still_asked(step, earlier)
+        if step.is_group and any(each.terms.together for each in before):
+            return False  # A small link would let it wait for their qubits, round after round.
         return len(before) < 12 and twins.small_link_admits(desk.link, *size, 0, [*before, step])
 
     def _fits_the_reserve(self, step: Place, earlier: int) -> bool:
