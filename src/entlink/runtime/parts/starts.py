@@ -52,12 +52,15 @@ def noting_start(
 def timing_reads(folder: Path) -> Iterator[None]:
     """A starting node cannot answer, so only its log can name a disk that has stopped."""
     complaint = "reading %s has not ended after %d s: its disk is slow, or does not answer"
-    (timer := Timer(_READS_WITHIN_S, log.warning, (complaint, folder, _READS_WITHIN_S))).start()
+    timer = Timer(_READS_WITHIN_S, log.warning, (complaint, folder, _READS_WITHIN_S))
+    with suppress(RuntimeError):  # No thread can be started now.
+        timer.start()
     try:
         yield
     finally:
         timer.cancel()
-        timer.join()
+        if timer.is_alive():
+            timer.join()
 
 
 def _use_up(note: Path) -> bool:
