@@ -60,7 +60,7 @@ class VirtualGroup:
             waiter = Waiter(tuple(by_peer.items()), terms, host.now(), window=window)
             self._steps = patience.place(session, waiter, attempt)
         self._host = host
-        self._player = player
+        self._player, self._window = player, window
 
     def hear(self, event: events.Event) -> None:
         if isinstance(event, events.Answered) and event.ref in self._answers:
@@ -91,4 +91,4 @@ class VirtualGroup:
         noted = booked.index(self.legs[-1]) + 1 if self.legs and self.legs[-1] in booked else 0
         for leg in booked[noted:]:
             self.legs.append(leg)
-            self._player.note_leg(leg)
+            self._player.note_leg(leg, self._window)

@@ -167,11 +167,11 @@ class QuirkyPlayer(Player):
             Placed(peer, receiver or self._app, terms, id, bases, self._clock(), window)
         )
 
-    def note_leg(self, leg: ClientOrder) -> None:
+    def note_leg(self, leg: ClientOrder, window: str) -> None:
         """A group has placed this order. No successor will place it again."""
         assert leg.submitted_ns is not None
         self._open[leg.name] = leg
-        self._record_submission(leg, self._app, leg.terms, leg.submitted_ns)
+        self._record_submission(leg, self._app, leg.terms, leg.submitted_ns, window)
 
     def keep_group(self, group: Group, legs: Sequence[Leg], hold_ms: float = 0) -> None:
         """A call has returned the group. Whatever its blocks say, this is their delivery."""
@@ -320,7 +320,7 @@ class QuirkyPlayer(Player):
         return order
 
     def _record_submission(
-        self, order: ClientOrder, receiver: str, terms: Terms, submitted: int, window: str = ""
+        self, order: ClientOrder, receiver: str, terms: Terms, submitted: int, window: str
     ) -> None:
         asked = records.Asked(**structs.asdict(terms))
         deadline_at = self._true_time(submitted + terms.deadline_ns)
