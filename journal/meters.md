@@ -18,6 +18,7 @@ The options were compared on paper, against the cases that each must get right. 
 | Loans, backlogs and a debt, paid from one share | Chosen. A closed window's backlog counts in the open ones. A head start stays a loan, and is a debt only if others wanted the link. |
 
 **What remains.** A limit bounds the time that is promised by each deadline, and not the speed. On an idle link, a flood with deadlines of 50 s and a tenth has 24% of the first 20 s, and a tenth after that.
+Beside a rival, one stored order for 5% of ten minutes has 70 to 86% of the link for half a minute, and pays afterwards. Pacing it needs a queue whose forecasts allow for pauses, which was not tried.
 
 **Wrong guesses.** Each closed window's backlog first went on paying at its own rate. A test on real processes reserved a window for each small order, so dozens paid at once, and it got 76%. The plots had only orders that filled their windows.
 The plots first flagged windows that were reserved before their limit. Limits evict nothing, so the check was wrong.
