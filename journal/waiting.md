@@ -32,7 +32,12 @@ The call still waits in the library, but each try now says when its call began, 
 | Ask for the receiver's places first, as before | It does not take the place, and knows neither the terms nor a stall. |
 | Keep the place first, and never give an admitted try up | Taken. No rule of the history changes. |
 
-If both nodes restart and lack the try, it is refused as `link_down`, which promises nothing, and the call goes on. If they have it, a stored order fails as any open one would.
+**Four wrong guesses.** Testers found three within minutes, and the search found the last.
+
+- A kept place at first counted towards `max_open`. Tries for a distant window then cost another application 5% of its orders at an idle receiver. It now keeps out only other tries.
+- An admitted try at first waited until its deadline. After a stall of 2 s a standing order was acknowledged past its last period, and fulfilled with no set. A try is now given up once under twice its work's time is left, and idle disks are tried before the admission.
+- The log's cancels belong to no link, so a change of workers gave them to only one.
+- If both nodes restart and lack a try, the call at first went on under its ID. But two old disks had lost a try that the receiver had seen, which made two orders of one name. No node can rule that out, so the call is `Unanswered`.
 
 **The reason** is the obstacle that took the most of the wait. The last refusal is the least reliable, as it was given to the shortest terms. A refusal that holds for any terms also counts for the other lines of that receiver, since 300 lines get only one retry each in 3 s.
 

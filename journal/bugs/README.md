@@ -523,6 +523,7 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [A waiting call ended with the reason of its last try](last-try-gives-the-reason.md)
 - [A steady excess of waiting calls left the link idle](excess-of-waiting-calls-idles-the-link.md)
 - [Service levels counted each try of a waiting call](levels-count-each-try.md)
+- [`entlink explain` did not know a refused group](refused-group-is-unknown.md)
 - [A restart undid a cancel that the waiting client had yet to hear](restart-forgets-cancel-for-absent-client.md)
 - [Later clients erased the proof of a holder's death](later-clients-erase-a-death.md)
 - [A look-up did not know an order that the library had refused](look-up-misses-the-librarys-refusal.md)

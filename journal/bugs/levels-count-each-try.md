@@ -6,8 +6,8 @@
 
 **Cause.** Nothing told the node that a request was a try.
 
-**Fix.** Each try says when its call began. The node counts no try, and the client reports a call that ends refused. A row's wait runs from the call.
+**Fix.** Each try says when its call began. The node counts no try, and the client reports a call that ends with no order. The node believes only a fault that it has itself named to that application. It counts a silent client's call after its deadline. A row's wait runs from the call.
 
-**Cost.** A call whose client dies while it waits is not counted.
+**Cost.** A call shows in the counts only once it has ended.
 
 **Test.** tests/virtual/test_waiting_calls.py.

@@ -8,7 +8,10 @@ from contextlib import closing, suppress
 import pytest
 from msgspec import msgpack
 
+from entlink.link.history.entries import CancelledNames
 from entlink.model.time import SECOND
+from entlink.node.workers.division import Division
+from entlink.runtime.workers import ledgers
 from entlink.storage import directory
 from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
@@ -116,3 +119,15 @@ def merged_undisturbed(tmp_path):
     if not (hub := tmp_path / "undisturbed").exists():
         convert_folder(shutil.copytree(FIXTURES / "hub-1.2" / "b", hub))
     return contents(open_ledger(hub, 1))
+
+
+def test_every_new_worker_gets_the_cancels_of_waiting_calls(tmp_path):
+    cancel = msgpack.encode(("", CancelledNames("a/alice", {"a/alice/job": 1})))
+    with closing(open_ledger(folder := tmp_path / "a", 1)) as ledger:
+        ledger.checkpoint([cancel, *(msgpack.encode((name, "open")) for name in LINKS)], now=0)
+    ledgers.divide(folder, Division.even(LINKS, 3), "")
+    homes = ledgers.homes_in(folder)
+    assert len(homes) == 3
+    for home in homes:
+        with closing(open_ledger(home, 1)) as ledger:
+            assert ledger.recover().count(cancel) == 1

@@ -1,16 +1,20 @@
 """A call with `wait=True` is one order, whatever becomes of its tries."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
+from entlink.client.errors import Refused, Unanswered
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.timing import Timing
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION
-from entlink.model.orders import Terms
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import US
 from entlink.wire import client_messages as wire
 from entlink.wire.queries import GetLevels, Selection
-from tests.support.answers import started
+from tests.support.answers import lasting, started
+from tests.support.groups import group_terms, star
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, audited, key, run_to_end
 from tests.support.windows import Desk, other
@@ -87,8 +91,8 @@ def test_a_fault_at_any_step_of_its_admission_costs_a_call_no_id(
         for target in targets:
             cluster.inject(action, target, for_s=2.5, value=value)
         cluster.run_until(lambda call=call: call.result is not None, 30)
-        if targets == "ab" and getattr(call.result, "reason", None) == "handover_missed":
-            assert admitted(cluster) == 1  # Two crashes fail any stored order that is open.
+        if targets == "ab" and isinstance(call.result, Unanswered):
+            assert admitted(cluster) <= 1  # Its receiver may have had the try, so none follows.
         else:
             assert getattr(call.result, "chance", None), f"{call.result} after {after_us} us"
             run_to_end(cluster, call.result)
@@ -108,6 +112,74 @@ def test_a_receiver_that_leaves_as_a_try_is_admitted_costs_it_no_id(is_back, ter
         is_in = call.result is not None
         receiver.accept_orders(accepting=is_back)
         assert finish(cluster, [call]) == {"fulfilled" if is_back or is_in else "not_accepting": 1}
+        audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("stalled", "ab")
+@pytest.mark.parametrize("id", [None, "job"])
+def test_a_standing_order_begins_only_after_a_stall(id, stalled, node):
+    cluster, terms = started(), Terms.standing(2, 0.8, 100, 10, deadline_ms=20_000)
+    cluster.inject("disk_slow", stalled, for_s=2, value=2000)
+    assert finish(cluster, [call := cluster.app(node).wait(other(node), terms, id)]) == {
+        "fulfilled": 1
+    }
+    assert call.result.stream.reported >= 18 and admitted(cluster) == 1
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("stalled", "ab")
+def test_a_call_that_a_stalled_disk_has_kept_out_can_be_repeated(stalled, node):
+    cluster = started()
+    cluster.inject("disk_slow", stalled, for_s=3, value=3000)
+    call = partial(cluster.app(node).wait, other(node), key(20, 2000), "job")
+    assert finish(cluster, [call()]).keys() <= {"overloaded", "link_down", "disk_trouble"}
+    cluster.run(5)
+    assert finish(cluster, [call()]) == {"fulfilled": 1}
+
+
+@fails_if("has_an_id", "an admitted standing order's periods cannot be moved")
+def test_a_standing_order_outlasts_a_pause_that_begins_as_it_is_admitted(has_an_id):
+    cluster, terms = started(), Terms.standing(2, 0.8, 100, 10, deadline_ms=20_000)
+    call = cluster.app("a").wait("b", terms, "job" if has_an_id else None)
+    cluster.run_until(lambda: admitted(cluster))
+    cluster.inject("pause", "b", for_s=2)
+    assert finish(cluster, [call]) == {"fulfilled": 1} and call.result.stream.reported >= 18
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_an_order_is_not_acknowledged_once_a_stall_has_taken_the_time_that_it_needs(node):
+    cluster = started()
+    cluster.inject("disk_slow", "b", for_s=3, value=3000)
+    call = cluster.app(node).wait(other(node), key(500, 5000))
+    assert finish(cluster, [call]).keys() <= {"overloaded", "link_down", "disk_trouble"}
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_tries_that_the_link_refuses_take_no_place_from_a_plain_order(node):
+    cluster = started(replace(lasting(), km=50))
+    app, receiver = cluster.app(node), cluster.app(peer := other(node))
+    receiver.post(lambda: receiver.session.accept(["*/*"], receiver.now(), max_open=1))
+    Desk(cluster, node).reserve(from_s=600, until_s=700)
+    for _ in range(40):
+        app.wait(peer, key(5 + len(app.calls), 900_000), window="w")
+        cluster.run(0.0001)
+        assert run_to_end(cluster, app.order(peer, key(1, 300))) == ["fulfilled"]
+        cluster.run(0.02)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("terms", [STORED, key(20, 30_000)], ids=["stored", "measured"])
+def test_a_try_whose_place_a_plain_order_takes_gets_the_next(terms, node):
+    for after_us in range(0, 600, 50):
+        cluster = started(seed=after_us)
+        app, receiver = cluster.app(node), cluster.app(peer := other(node))
+        receiver.post(lambda r=receiver: r.session.accept(["*/*"], r.now(), max_open=1))
+        cluster.run(0.1)
+        call, began_s = app.wait(peer, terms, "job"), cluster.now_s
+        cluster.loop.run_until(cluster.loop.now + after_us * US)
+        app.order(peer, key(20, 3000))
+        assert finish(cluster, [call]) == {"fulfilled": 1} and cluster.now_s < began_s + 0.5
         audited(cluster)
 
 
@@ -157,6 +229,42 @@ def test_calls_that_wait_in_vain_are_each_counted_once_and_can_be_explained(id, 
         assert status.terms == terms and not status.waits
     found = level(cluster)
     assert (found.asked, found.refused, admitted(cluster)) == (5, 5, 0)
+
+
+@pytest.mark.parametrize("id", [None, "job"])
+@pytest.mark.parametrize("how", ["runs out", "interrupted", "killed"])
+def test_a_call_that_is_kept_out_counts_once_however_it_ends(how, id):
+    cluster = started(stores=1)
+    accept_after(cluster, 60)
+    call = cluster.app("a").wait("b", key(20, 4000), id)
+    cluster.run(2.5)
+    if how == "killed":
+        cluster.app("a").kill()
+    elif how == "interrupted":
+        cluster.app("a").post(call.give_up)
+    cluster.run(12)
+    found = level(cluster)
+    assert (found.asked, found.refused) == (1, 1)
+
+
+def test_a_client_cannot_blame_a_fault_that_its_node_never_gave_it():
+    cluster = started()
+    app, lie = cluster.app("a"), Refused("a/app/job", Quote(0.0, Reason.DISK_TROUBLE))
+    app.post(lambda: app.session.gave_up(lie, {"b": "app"}, STORED, "", 0, app.now()))
+    cluster.run(0.1)
+    assert app.ask(wire.LookUp, order=lie.order).refusal.reason == "overloaded"
+
+
+@pytest.mark.parametrize("wait", [False, True])
+def test_a_refused_group_is_counted_once_under_its_own_name(wait):
+    cluster, peers = star(2, seed=0, stores=1)
+    accept_after(cluster, 60, peers[1])
+    group = cluster.app("h").group(peers, group_terms(2, 2000), wait=wait)
+    cluster.run_until(lambda: group.result is not None)
+    cluster.run(0.1)
+    status = cluster.app("h").ask(wire.LookUp, order=group.result.order)
+    assert (status.refusal.reason, status.peer) == ("not_accepting", peers[1])
+    assert level(cluster).refused == 1
 
 
 @pytest.mark.parametrize("has_waited_long", [False, True])

@@ -40,7 +40,8 @@ class Holdback(dict[str, _Standing]):
         """
         standing = self[request.peer]
         if request.now < standing.until and not may_repeat:
-            standing.withheld += request.called is None  # A call that waits counts only once.
+            # A call that waits counts only once. A flood of legs must show as demand.
+            standing.withheld += request.called is None or request.terms.round is not None
             return too_busy(standing.until - request.now)
         del self[request.peer]
         request.withheld = min(standing.withheld, wire.MAX_WITHHELD)

@@ -3,7 +3,7 @@
 `conversation.py` has the rest, and says how a host runs a session.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from entlink.client.blocks import Block
@@ -13,6 +13,7 @@ from entlink.client.conversation import Conversation
 from entlink.client.errors import (
     ClientClosed,
     InvalidRequest,
+    Refused,
 )
 from entlink.client.live_order import LiveOrder, live
 from entlink.client.order import ClientOrder
@@ -21,7 +22,7 @@ from entlink.client.standing import StandingOrder
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.names import MADE_UP
-from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.system.lifeline import Lifeline
 from entlink.wire import client_messages as wire
@@ -89,7 +90,7 @@ class Session(Conversation):
         Without an `id`, a short stored order gets a ticket's, and need wait for no disk.
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
         Say `new_id` if the `id` is one that this client has made up, and it has never used it.
-        A try of a call that waits gives the time at which that was `called`.
+        A leg, or the try of a call that waits, gives the time at which that was `called`.
         """
         self.ensure_open()
         submitted = now if submitted is None else min(submitted, now)
@@ -124,13 +125,22 @@ class Session(Conversation):
         self._orders.review(order)
         return order
 
-    def give_up_waiting(
-        self, name: str, peer: str, receiver: str, terms: Terms, window: str, why: Quote, now: int
+    def gave_up(
+        self,
+        refusal: Refused,
+        receivers: Mapping[str, str],
+        terms: Terms,
+        window: str,
+        called: int,
+        now: int,
     ) -> None:
-        """A call that waited has ended with this refusal, which its node is to count."""
+        """A group, or a call that waited, has ended with this refusal. Its node is to count it."""
+        peer, why = refusal.peer or next(iter(receivers)), refusal.quote
         assert why.reason is not None
-        id, refusal = name.removeprefix(self._own_prefix), (why.reason, why.cause, why.limit)
-        self._out.send(wire.GaveUp(id, peer, receiver, terms, *refusal, window, now=now))
+        about = refusal.order.removeprefix(self._own_prefix), peer, receivers[peer], terms
+        self._out.send(
+            wire.GaveUp(*about, why.reason, why.cause, why.limit, window, called, now=now)
+        )
 
     def resume(
         self, cursor: Cursor, now: int, *, if_gone: str | None = None, report_gap: bool = False

@@ -394,6 +394,7 @@ class Node(metaclass=Slotted):
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         self._programs.keep_house(retention_ns, now)
         self._clients.ask_for_new_tokens(now)
+        self._links.waiting.keep_house(now)
         self._recording.keep_house(now)
         for link in self._links:
             if link.end.peer.greet_if_unheard(now):

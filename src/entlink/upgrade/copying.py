@@ -1,9 +1,11 @@
 """Copies links from one ledger to others."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
-from msgspec import Raw, msgpack
+from msgspec import DecodeError, Raw, msgpack
 
+from entlink.link.history.entries import CancelledNames
 from entlink.model.time import NEVER
 from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import DiskLedger
@@ -29,7 +31,15 @@ def copy_links(
         if forgotten := source.forgotten_through(link):
             records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
     linked = ((_decode(record)[0], record) for record in (*records, *source.recover()))
-    return [(link, record) for link, record in linked if target_of(link)]
+    return [(link, record) for link, record in linked if target_of(link) or is_for_all(record)]
+
+
+def is_for_all(record: bytes) -> bool:
+    """Whether each worker of a node needs this record of a log."""
+    link, entry = _decode(record)
+    with suppress(DecodeError):
+        return not link and bool(msgpack.decode(entry, type=CancelledNames))
+    return False
 
 
 def _copy_notes(source: DiskLedger, target_of: Callable[[str], DiskLedger | None]) -> None:

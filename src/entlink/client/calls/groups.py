@@ -51,18 +51,17 @@ def create_group(
         "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
     )
     by_peer, terms = checked(receivers, terms, window := id_of(window))
-    attempt = partial(_gather, client, by_peer, wait, window)
+    called = now_ns()
+    attempt = partial(_gather, client, by_peer, called if wait else None, window)
     if wait:
-        return in_line(
-            client, Waiter(tuple(by_peer.items()), terms, now_ns(), None, window), attempt
-        )
-    return attempt(terms, now_ns())
+        return in_line(client, Waiter(tuple(by_peer.items()), terms, called, None, window), attempt)
+    return attempt(terms, called)
 
 
 def _gather(
     client: BaseClient,
     by_peer: dict[str, str],
-    waits: bool,
+    waits_since: int | None,
     window: str,
     terms: Terms,
     submitted: int,
@@ -71,7 +70,9 @@ def _gather(
     id = session.lanes.made_up_id(f"g{next(_numbers)}")
     session.show_life()
     host = session, now_ns, client._answers, client._leftover_legs
-    gathering = Gathering(*host, id, by_peer, terms, submitted, waits=waits, window=window)
+    gathering = Gathering(
+        *host, id, by_peer, terms, submitted, waits_since=waits_since, window=window
+    )
     client._unless_returned(gathering.discard)
     with closing(gathering.run()) as steps:
         while True:

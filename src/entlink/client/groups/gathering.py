@@ -64,13 +64,13 @@ class Gathering:
         terms: Terms,
         submitted: int,
         *,
-        waits: bool = False,
+        waits_since: int | None = None,
         window: str = "",
     ) -> None:
         """`terms` are those of one link's set, with the group's deadline and confidence.
 
         A client's groups share its `leftovers`, which are legs that are about to be cancelled.
-        A group that `waits` is tried again after a refusal that could pass.
+        A group that `waits_since` its call is tried again after a refusal that could pass.
         """
         self.name = session.name_of(id)
         self.legs: list[Leg] = []
@@ -83,7 +83,8 @@ class Gathering:
         self._leftovers = leftovers
         self._id = id
         self._submitted = self._booked_at = submitted
-        self._terms, self._waits = terms, waits
+        self._terms, self._waits = terms, waits_since is not None
+        self._called = submitted if waits_since is None else waits_since
         self._deadline = submitted + terms.deadline_ns
         self._answer_by = self._deadline - terms.unanswered_margin_ns
         self._later = 0  # The chance counts on so many rounds that are not yet booked.
@@ -105,8 +106,11 @@ class Gathering:
             yield from self._learn_links()
             yield from self._book()
             return (yield from self._gather())
-        except BaseException:
+        except BaseException as error:
             self.discard()
+            if isinstance(error, Refused) and not self._waits:  # Its legs were not counted.
+                about = self._receivers.by_peer, self._terms, self._asker.window, self._called
+                self._session.gave_up(error, *about, self._clock())
             raise
         finally:
             self._asker.close()
@@ -211,6 +215,7 @@ class Gathering:
                 submitted=submitted,
                 new_id=True,
                 window=self._asker.window,
+                called=self._called,
             )
             assert isinstance(leg, Leg)
             self.legs.append(leg)

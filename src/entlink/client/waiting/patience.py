@@ -43,13 +43,14 @@ class Patience:
     def place(self, session: Session, waiter: Waiter, attempt: Attempt[T]) -> Tries[T]:
         try:
             line = self._join(session, waiter)
-            return (yield from self._try_until_admitted(session, line, waiter, attempt))
-        except Refused as refusal:
-            if waiter.quote:
-                ((peer, receiver),) = waiter.receivers
-                about = refusal.order, peer, receiver, waiter.terms, waiter.window
-                session.give_up_waiting(*about, refusal.quote, self._clock())
-            raise
+            before = line.obstacles.so_far(self._clock())
+            try:
+                return (yield from self._try_until_admitted(session, line, waiter, attempt, before))
+            except BaseException as error:
+                if refusal := self._to_count(session, line, waiter, before, error):
+                    about = dict(waiter.receivers), waiter.terms, waiter.window, waiter.called
+                    session.gave_up(refusal, *about, self._clock())
+                raise
         finally:
             self.leave(waiter)
 
@@ -100,15 +101,20 @@ class Patience:
             self._wake(next(iter(line.waiters)))
 
     def _try_until_admitted(
-        self, session: Session, line: WaitingLine, waiter: Waiter, attempt: Attempt[T]
+        self,
+        session: Session,
+        line: WaitingLine,
+        waiter: Waiter,
+        attempt: Attempt[T],
+        before: Spent,
     ) -> Tries[T]:
-        before, name = line.obstacles.so_far(self._clock()), ""
         is_prompt = len(line.calls) == 1 and session.connected
-        while is_prompt or (yield from self._await_turn(session, line, waiter, name)):
+        while is_prompt or (yield from self._await_turn(session, line, waiter)):
             tried_at, is_first = self._clock(), line.is_first(waiter)
             placed = (waiter.terms, waiter.called) if is_prompt else waiter.remainder(tried_at)
             if is_first:  # Any other is the repeat of an earlier order.
                 line.obstacles.trying(tried_at)
+            waiter.may_have_order = True
             try:
                 order = yield from attempt(*placed)
             except Unanswered as silence:  # Both nodes have restarted with the try on its way.
@@ -121,9 +127,10 @@ class Patience:
                 if is_first:
                     line.admitted(self._clock())
                 return order
+            waiter.may_have_order, waiter.last_try = False, refusal.order
             if refusal.reason is Reason.CANCELLED:  # It says nothing of an earlier order.
                 raise Unanswered(refusal.order, waiter.called_off or Reason.CANCELLED)
-            waiter.is_heard, name = True, refusal.order
+            waiter.is_heard = True
             waiter.is_new |= not refusal.id_may_be_in_use
             is_late = not is_prompt or self._clock() > waiter.called + _PROMPT_NS
             is_prompt = False
@@ -141,7 +148,7 @@ class Patience:
         if line.is_first(waiter):
             line.obstacles.tried(self._clock())
             line.ran_out(waiter, self._clock())
-        raise self._kept_out(session, line, waiter, name, before)
+        raise self._kept_out(session, line, waiter, before)
 
     def _bear(
         self, line: WaitingLine, waiter: Waiter, refusal: Refused, tried_at: int
@@ -180,10 +187,22 @@ class Patience:
         is_too_far = self._clock() + (quote.retry_after_ms or 0) * MS > waiter.last_try_at
         return not refusals.can_pass(quote) or (is_too_far and quote.reason is Reason.WINDOW_CLOSED)
 
+    def _to_count(
+        self, session: Session, line: WaitingLine, waiter: Waiter, before: Spent, end: BaseException
+    ) -> Refused | None:
+        """A call that is broken off while it is kept out counts as refused too."""
+        if isinstance(end, Refused):
+            return end
+        if waiter.may_have_order or not (waiter.last_try or line.obstacles.refused_at):
+            return None
+        if not isinstance(why := self._kept_out(session, line, waiter, before), Refused):
+            return None
+        return Refused(why.order, refusals.refusal(Reason.CANCELLED)) if waiter.called_off else why
+
     def _kept_out(
-        self, session: Session, line: WaitingLine, waiter: Waiter, name: str, before: Spent
+        self, session: Session, line: WaitingLine, waiter: Waiter, before: Spent
     ) -> Refused | Unanswered:
-        name = name or session.name_of(waiter.id or session.lanes.made_up_id())
+        name = waiter.last_try or session.name_of(waiter.id or session.lanes.made_up_id())
         may_be_repeat = waiter.id is not None and not waiter.is_new
         obstacle = line.obstacles.greatest(before, self._clock())
         if obstacle is None or (may_be_repeat and waiter.is_placed and not waiter.is_heard):
@@ -206,10 +225,8 @@ class Patience:
         for peer, _ in waiter.receivers:
             session.watch_cancels(peer, waiter.called, self._clock())
 
-    def _await_turn(
-        self, session: Session, line: WaitingLine, waiter: Waiter, last: str
-    ) -> Tries[bool]:
-        """Returns whether it came in time. `last` names the try that was refused, if any was.
+    def _await_turn(self, session: Session, line: WaitingLine, waiter: Waiter) -> Tries[bool]:
+        """Returns whether it came in time.
 
         A repeat of an earlier order needs no room, and so no turn.
         """
@@ -217,7 +234,7 @@ class Patience:
         def is_moot() -> bool:
             return line.is_first(waiter) or waiter.is_called_off()
 
-        ask_at = self._clock() + _ASK_AGAIN_NS if last else 0
+        ask_at = self._clock() + _ASK_AGAIN_NS if waiter.last_try else 0
         while True:
             waiter.ensure_wanted(session)
             if (now := self._clock()) >= (until := waiter.last_try_at):
@@ -225,7 +242,7 @@ class Patience:
             if line.is_first(waiter) and line.gives_way(waiter, now):
                 self._step_aside(line, waiter)  # for good, as it could only get in out of turn
             if line.is_first(waiter):
-                if (try_at := self._try_at(session, line, waiter, last, now)) <= now:
+                if (try_at := self._try_at(session, line, waiter, now)) <= now:
                     return True
                 until = min(until, try_at)
             elif waiter.is_placed and not waiter.is_new:
@@ -237,11 +254,9 @@ class Patience:
                 until = min(until, ask_at)
             yield waiter, until
 
-    def _try_at(
-        self, session: Session, line: WaitingLine, waiter: Waiter, last: str, now: int
-    ) -> int:
+    def _try_at(self, session: Session, line: WaitingLine, waiter: Waiter, now: int) -> int:
         """When the first of a line tries, or looks again. The gate wakes one that it holds up."""
-        earlier, gate = session.known_order(last), line.gate
+        earlier, gate = session.known_order(waiter.last_try), line.gate
         if not session.connected or (earlier and earlier.unrecorded):
             gate.leave(waiter)
             return now + _LOOK_AGAIN_NS

@@ -42,6 +42,10 @@ class Waiter:
     is_new: bool = False
     """Whether the node has shown that no earlier order has the `id`."""
     called_off: Reason | None = None
+    last_try: str = ""
+    """The name of the last that was refused."""
+    may_have_order: bool = False
+    """Whether a later one has been made."""
 
     def is_called_off(self) -> bool:
         return self.called_off is not None

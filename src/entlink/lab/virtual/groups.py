@@ -53,7 +53,9 @@ class VirtualGroup:
 
         def attempt(left: Terms, submitted: int) -> Tries[Group]:
             self._note_legs()
-            self.gathering = new(f"{id}-{len(self.legs)}", by_peer, left, submitted, waits=True)
+            self.gathering = new(
+                f"{id}-{len(self.legs)}", by_peer, left, submitted, waits_since=waiter.called
+            )
             return self.gathering.run()
 
         if patience:

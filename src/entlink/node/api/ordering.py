@@ -81,10 +81,7 @@ class Ordering:
             clock.expected_at(submitted) < end.replica.cold_at
         ):
             # Two lost disks may have had the first try, so any answer could contradict them.
-            if request.called is None or is_made_up:
-                connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
-            else:  # This one promises nothing, and leaves the call its ID.
-                link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now)
+            connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif may_be_lost and end.third_copy.lost.may_include(name):
             answer_repeat(links, self._clients, link, connection, request, ticket, now)
         elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
@@ -134,7 +131,7 @@ class Ordering:
         now: int,
     ) -> Quote | None:
         """A cancel for an earlier call of this name must not find this one's order."""
-        if self._links.waiting.is_cancelled(connection, order, now):
+        if self._links.waiting.is_cancelled(connection, order, link.tally, now):
             return refusal(Reason.CANCELLED)
         if self._links.parking.is_unwanted(link.end, name, connection.app):
             return troubles.objection(link.end, order.terms, now) or refusal(Reason.CATCHING_UP)
@@ -155,7 +152,7 @@ class Ordering:
         name = f"{connection.flow}/{said.id}"
         ticket = self._ticket(name, connection, said, said.receiver, ())
         why = replace(refusal(said.reason), cause=said.cause, limit=said.limit)
-        self._links.waiting.has_ended(name)
+        self._links.waiting.has_ended(connection, said)
         if link := self._links.to(said.peer):
             link.tally.gave_up(connection, ticket, why, now)
         else:

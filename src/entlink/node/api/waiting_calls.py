@@ -12,18 +12,22 @@ from functools import partial
 
 from entlink.link.history.entries import CancelledNames
 from entlink.link.host import Host
-from entlink.model.limits import MAX_OPEN_PER_APPLICATION
+from entlink.model.limits import MAX_OPEN_PER_APPLICATION, VERDICT_GRACE_NS
 from entlink.model.names import MADE_UP, app_of, flow_of
 from entlink.model.orders import Quote
 from entlink.model.recent import Recent
 from entlink.model.refusals import can_pass
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
-from entlink.wire.client_messages import CalledOff, Cancel, Error, Ok, Order, WatchCancels
+from entlink.node.service.tally import Tally
+from entlink.wire.client_messages import CalledOff, Cancel, Error, GaveUp, Ok, Order, WatchCancels
+from entlink.wire.records import Ticket
 
 _ROUNDED_OFF = 16
 """A try asks for the time that its call has left, less at most this fraction."""
 _FORGOTTEN = ""
+_CallKey = tuple[str, str, int | None]
+"""A client, a peer, and `called`."""
 
 
 @dataclass(slots=True)
@@ -43,6 +47,16 @@ class _Cancel:
     """Then `at` is only the start of this process, and the wall clock tells how much earlier."""
 
 
+@dataclass(slots=True)
+class _Call:
+    """Its last try so far."""
+
+    connection: ClientConnection
+    order: Order
+    tally: Tally
+    waits_until: int
+
+
 class WaitingCalls:
     """Each of the node's applications has its own tables, so a flood hides nobody else's names."""
 
@@ -51,11 +65,14 @@ class WaitingCalls:
         self._clients = clients
         most = MAX_OPEN_PER_APPLICATION
         self._last_try = defaultdict[str, Recent[str, _Try]](lambda: Recent(most))
+        self._calls = defaultdict[str, Recent[_CallKey, _Call]](lambda: Recent(most))
         self._cancels = defaultdict[str, dict[str, _Cancel]](dict)  # the oldest first
 
     def recover(self, entry: CancelledNames, now: int) -> None:
         for name, wall_ns in entry.wall_ns.items():
-            self._note(entry.flow, name, _Cancel(wall_ns, now, is_recovered=True))
+            known = self._cancels[entry.flow].get(name)  # Several workers' logs may be joined.
+            if not (name == _FORGOTTEN and known and known.wall_ns > wall_ns):
+                self._note(entry.flow, name, _Cancel(wall_ns, now, is_recovered=True))
 
     def snapshot(self) -> Iterator[CancelledNames]:
         for flow, cancels in self._cancels.items():
@@ -96,19 +113,40 @@ class WaitingCalls:
         else:
             self._host.log.once_synced(partial(connection.send, answer))
 
-    def is_cancelled(self, connection: ClientConnection, order: Order, now: int) -> bool:
+    def is_cancelled(
+        self, connection: ClientConnection, order: Order, tally: Tally, now: int
+    ) -> bool:
         """Call for each try of a call that waits."""
         assert order.called is not None
+        if order.terms.round is not None:  # A leg's name is never tried again.
+            return False
         name, called = f"{connection.flow}/{order.id}", connection.clock.expected_at(order.called)
         until = now + order.terms.deadline_ns + order.terms.deadline_ns // _ROUNDED_OFF
         self._last_try[connection.flow].put(name, _Try(connection, order.submitted, until), now)
+        key = connection.client, order.peer, order.called
+        self._calls[connection.flow].put(key, _Call(connection, order, tally, until), now)
         if cancel := self._cancels.get(connection.flow, {}).get(name):
             return called <= self._time_of(cancel, now)
         return called <= connection.missed_cancels_until and MADE_UP not in name
 
-    def has_ended(self, name: str) -> None:
-        if table := self._last_try.get(flow_of(name)):
-            table.pop(name)
+    def has_ended(self, connection: ClientConnection, said: GaveUp) -> None:
+        if last := self._last_try_of(f"{connection.flow}/{said.id}"):
+            last.waits_until = 0
+        if calls := self._calls.get(connection.flow):
+            calls.pop((connection.client, said.peer, said.called))
+
+    def keep_house(self, now: int) -> None:
+        """Count each call whose last try was refused, and whose client never said that it ended."""
+        for flow, calls in list(self._calls.items()):
+            for key, call in list(calls.items()):
+                order, name = call.order, f"{flow}/{call.order.id}"
+                if now >= call.waits_until + VERDICT_GRACE_NS:
+                    calls.pop(key)
+                    if (last := call.tally.refusal_of(name)) and last.submitted == order.submitted:
+                        ticket = Ticket(name, order.receiver, order.terms, (), 1.0, last.app_id)
+                        call.tally.gave_up(call.connection, ticket, last.answer.quote, now)
+            if calls.is_empty:
+                del self._calls[flow]
 
     def was_called_off(self, name: str, submitted: int | None) -> bool:
         """Whether a cancel has ended the call that made this try."""

@@ -2,7 +2,7 @@
 
 An order that is admitted and then refused has used its ID up. That must not befall the try of a
 call that waits. So its receiver's node first keeps a place for it, and this end awaits its answer
-for as long as its client does.
+for as long as the order could still be served.
 """
 
 from collections import Counter
@@ -23,7 +23,8 @@ from entlink.model.time import MS, SECOND
 from entlink.node.api.parking import Parking
 from entlink.node.connection import ClientConnection
 from entlink.node.service.phases import Phases
-from entlink.node.service.prospects import last_answer_ns
+from entlink.node.service.places import after_a_sync, tries_disks
+from entlink.node.service.prospects import is_patient, last_answer_ns
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.channel import Pace
@@ -106,11 +107,10 @@ class Placing:
             elif ticket.terms.start_ms is not None and self._has_stale_clock(now):
                 asked.is_in_line = True
                 self._read_clock(request, now)
+            elif ticket.waited_us is not None and self._needs_place(ticket):
+                self._put(asked, now)
             elif end.leads:
-                if ticket.waited_us is None:
-                    end.role.tell(request, now)
-                else:
-                    self._put(asked, now)
+                end.role.tell(request, now)
             elif (line := end.host.line).must_wait(flow, ticket, now):
                 asked.is_in_line = True
                 end.ration.order_came()
@@ -167,13 +167,24 @@ class Placing:
         else:
             self._put(asked, now)
 
+    def _needs_place(self, ticket: Ticket) -> bool:
+        """The lead keeps one itself for the follower's order, unless its disk must be tried too."""
+        return is_patient(ticket) and (self._end.leads or tries_disks(ticket))
+
     def _put(self, asked: _Asked, now: int) -> None:
-        end, request = self._end, asked.request
-        if end.leads and request.ticket.waited_us is not None:
-            asked.wants_place = asked.awaits_place = True
-            end.peer.send(WantPlace(request.ticket), Pace.TWICE)
+        end, ticket = self._end, asked.request.ticket
+
+        def want_place(_: int) -> None:
+            end.peer.send(WantPlace(ticket), Pace.TWICE)
+
+        if not self._needs_place(ticket):
+            end.role.tell(asked.request, now)
+            return
+        asked.wants_place = asked.awaits_place = True
+        if tries_disks(ticket):
+            after_a_sync(end, want_place, now)
         else:
-            end.role.tell(request, now)
+            want_place(now)
 
     def on_place(self, place: Place, now: int) -> None:
         asked = self.asked.get(place.name)
@@ -283,12 +294,14 @@ class Placing:
     def _patient_until(self, asked: _Asked) -> int:
         """A waiting call's try that may have been admitted is given up only with its call."""
         end, (ticket, connection) = self._end, (asked.request.ticket, asked.connection)
-        if ticket.waited_us is None or not connection or asked.is_in_line or asked.awaits_place:
+        if not (is_patient(ticket) and connection) or asked.is_in_line or asked.awaits_place:
             return 0
         is_gone = connection.closed and not end.host.is_alive(asked.request.lifeline)
         if is_gone or self._parking.is_unwanted(end, ticket.name, connection.app):
             return 0
-        return connection.clock.expected_at(asked.deadline) - last_answer_ns(ticket.terms)
+        return connection.clock.expected_at(asked.deadline) - last_answer_ns(
+            ticket.terms, end.calibration
+        )
 
     def _why_unanswered(self, terms: Terms, now: int) -> Quote:
         """A peer that is late for one order may only have stalled, so its link is not down."""

@@ -4,13 +4,29 @@ from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
 from entlink.model.orders import Reason, Terms
+from entlink.model.physics import Calibration
 from entlink.model.refusals import GIVEN_UP
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
+from entlink.wire.records import Ticket
+
+_SLACK = 2
+"""An order can count on about half of its link."""
 
 
-def last_answer_ns(terms: Terms) -> int:
-    """A call that waits is answered so long before its deadline, when its client still listens."""
-    return min(terms.deadline_ns // 2, 100 * MS)
+def is_patient(ticket: Ticket) -> bool:
+    """Whether it is the try of a call that waits. A group's leg is a try too, but cannot wait."""
+    return ticket.waited_us is not None and ticket.terms.round is None
+
+
+def last_answer_ns(terms: Terms, link: Calibration) -> int:
+    """An admitted try is given up so long before its deadline, as its chance no longer holds.
+
+    Its client must also still be listening. A standing order's periods do not wait at all.
+    """
+    if terms.periods:
+        return terms.deadline_ns
+    work_ns = int(terms.pairs / (link.emitter_rate * link.emitters) * SECOND)
+    return max(min(terms.deadline_ns // 2, 100 * MS), _SLACK * work_ns)
 
 
 def is_called_off(end: End, order: LinkOrder) -> bool:

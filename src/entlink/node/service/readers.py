@@ -9,7 +9,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import rules
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
-from entlink.model.limits import VERDICT_GRACE_NS
+from entlink.model.limits import ANSWER_PATIENCE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.runs import Runs, covers
@@ -21,6 +21,7 @@ from entlink.node.service import handover, losses, statements
 from entlink.node.service.prospects import (
     is_accepted,
     is_called_off,
+    is_patient,
     last_answer_ns,
     may_be_served,
     reason_to_give_up,
@@ -291,8 +292,9 @@ class Readers(metaclass=Slotted):
         if given_up or not is_accepted(order):  # The client may have missed that refusal.
             if not (record.ended and replica.is_safe(order)):
                 alarm, at = (self._give_up_on_receiver, order), now + VERDICT_GRACE_NS
-                if record.ticket.waited_us is not None and order.expires:
-                    at = order.expires - last_answer_ns(order.terms)
+                if is_patient(record.ticket) and order.expires:
+                    at = order.expires - last_answer_ns(order.terms, self._end.calibration)
+                    at = max(at, now + min(order.terms.deadline_ns // 2, ANSWER_PATIENCE_NS))
                 self._end.alarms.setdefault(alarm, at)
                 return False
             if may_be_served(order) or (record.both_ends_restarted and not given_up):

@@ -11,6 +11,7 @@ from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
 from entlink.node.connection import ClientConnection
 from entlink.node.service.places import KeptPlaces
+from entlink.node.service.prospects import is_patient
 from entlink.node.service.readers import Readers
 from entlink.node.service.seat import offered_at
 from entlink.wire.channel import Pace
@@ -38,7 +39,7 @@ class Receiving:
             self._awaits_clients_until = now + VERDICT_GRACE_NS
 
     def objection(self, ticket: Ticket, now: int) -> Reason | None:
-        if ticket.waited_us is not None:
+        if ticket.waited_us is not None and is_patient(ticket):
             return self.places.keep(ticket, now)
         receiver = self._clients.receiver(
             ticket.receiver, ticket.name, ticket.terms, now, reserves=False
@@ -46,7 +47,9 @@ class Receiving:
         return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else None
 
     def _receiver_for(self, ticket: Ticket, now: int) -> ClientConnection | Reason:
-        receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms, now)
+        receiver = self._clients.receiver(
+            ticket.receiver, ticket.name, ticket.terms, now, reserves=False
+        )
         return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else receiver
 
     def _reason(self, reason: Reason, ticket: Ticket, now: int) -> Reason:
@@ -75,23 +78,32 @@ class Receiving:
             self._readers.open(order, receiver)
 
     def _admitted_after_waiting(self, order: LinkOrder, now: int) -> bool:
-        """Its place was kept, so it is not turned away. If that is gone, it awaits the next.
+        """It is not turned away. If its place has gone after all, it awaits the next.
 
-        Returns False for an order on a ticket, which is served at once, or else never.
+        Returns False for a leg, a standing order or one on a ticket, which cannot wait now.
         """
         end, record = self._end, order.record
-        if record.book:
-            self.places.free(order.name, now)
+        self.places.free(order.name, now)
+        if record.book or order.standing or not is_patient(record.ticket):
             return False
         if not end.leads:
             self._has_time(record.ticket, now)
-        if receiver := self.places.receiver_of(record.ticket, now):
+        receiver = self._clients.receiver(order.app, order.name, order.terms, now)
+        if isinstance(receiver, Reason):
+            self._readers.detach(order, now)
+            end.alarms[self._await_place, order] = now + _BETWEEN_SEARCHES_NS
+        else:
             self._accept(order, receiver, Pace.LATER)
             self._readers.open(order, receiver)
-        else:
-            self._readers.detach(order, now)
-        self.places.free(order.name, now)
         return True
+
+    def _await_place(self, order: LinkOrder, now: int) -> None:
+        end, record = self._end, order.record
+        is_open = end.book.open.get(order.name) is order and not record.ended
+        if is_open and record.receiver_bases is None:
+            if not isinstance(self._receiver_for(record.ticket, now), Reason):
+                self._look_after(order, None, now)
+            end.alarms[self._await_place, order] = now + _BETWEEN_SEARCHES_NS
 
     def _has_time(self, ticket: Ticket, now: int) -> bool:
         """The lead has admitted an order that did not wait in this node's line."""

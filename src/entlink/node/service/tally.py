@@ -30,6 +30,10 @@ _REMEMBERED_AS_LISTED = 256
 _LATE_IN_A_ROW = 3
 _FAULTS = Cause.DISK, Cause.DIM, Cause.DELAY
 """Behind a refusal, these show that a sound link would have admitted the order."""
+_OUTAGES = (
+    *(Reason.LINK_DOWN, Reason.LINK_DARK, Reason.LINK_NOISY),
+    *(Reason.DISK_TROUBLE, Reason.DRAINING, Reason.CATCHING_UP),
+)
 _FAULTS_IN_A_ROW = 5
 _FAULT_SHOWS_NS = 10 * SECOND
 _FAULT_LASTS_NS = 30 * SECOND
@@ -150,6 +154,7 @@ class Tally:
     def gave_up(self, connection: ClientConnection, ticket: Ticket, why: Quote, now: int) -> None:
         """Count a call that has waited in vain. None of its tries was counted."""
         name, flow, last = ticket.name, connection.flow, self.refusal_of(ticket.name)
+        why = self._as_given(flow, why)
         if last and (told := last.answer.quote).reason is why.reason and told.cause is why.cause:
             why = told  # That has the link's chance and offers.
         noted = Refusal(ticket.terms, Refused(name, why), connection.client, 0, None, ticket.app_id)
@@ -161,6 +166,16 @@ class Tally:
         self._totals.refused(self._link, flow, ticket, why, now)
         kind: Kind = connection.app, "refused", why.reason, why.cause, why.limit
         self._note(kind, NotedSetback(ticket, why.chance, now, noted))
+
+    def _as_given(self, flow: str, why: Quote) -> Quote:
+        """A client can blame only a fault for which its application has been refused here."""
+        if why.reason not in _OUTAGES and why.cause not in (Cause.DISK, Cause.DIM, Cause.NOISY):
+            return why
+        last = Quote(0.0, Reason.OVERLOADED)
+        for _, each in given.items() if (given := self._refusals.get(flow)) else ():
+            if ((last := each.answer.quote).reason, last.cause) == (why.reason, why.cause):
+                return why
+        return last
 
     def _may_be_at_peer(
         self, connection: ClientConnection, quote: Quote, submitted: int | None

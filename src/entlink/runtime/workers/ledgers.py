@@ -26,7 +26,7 @@ from entlink.storage.directory import DATABASE, Directory, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.system.paths import exists, matching
-from entlink.upgrade.copying import copy_links
+from entlink.upgrade.copying import copy_links, is_for_all
 
 _SHARES = "shares-"
 MANY_ORDERS = 10_000
@@ -124,7 +124,9 @@ def _share_out(
 
     for source in sources:
         for link, record in copy_links(source, target_of):
-            records[division.worker_of(link)].append(record)
+            is_common = not link and is_for_all(record)
+            for worker in targets if is_common else [division.worker_of(link)]:
+                records[worker].append(record)
         if source.has_unreadable_entries:
             raise DiskError("a part of the archive cannot be read")
         for link, position in source.lacking.items():

@@ -142,6 +142,7 @@ class Order(_Request, omit_defaults=True):
 
     Such a try may have no answer until shortly before its deadline, and its refusal is not counted.
     It is refused as `cancelled` if anyone has cancelled its name since then.
+    For a leg it is the time of the group's call, and means only that a refusal is not counted.
     """
 
 
@@ -149,7 +150,7 @@ class GaveUp(_Request, omit_defaults=True):
     """A call whose tries had `called` has ended with this refusal. It has no answer."""
 
     id: OrderId
-    """That of its last try, or a new one if it made none."""
+    """That of its last try, or a new one if it made none. A group gives its own."""
     peer: Name
     receiver: Name
     terms: Terms
@@ -161,6 +162,8 @@ class GaveUp(_Request, omit_defaults=True):
     """As in the refusal's `quote`."""
     window: OptionalId = ""
     """As in `order`."""
+    called: Count | None = None
+    """As in its tries. Without it, the node also counts the call itself, after its deadline."""
 
 
 class WatchCancels(_Request):
