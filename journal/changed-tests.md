@@ -750,6 +750,7 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 ## Waiting calls
 
 - The library no longer asks `get_receiver` before a try, and the first call in a line needs no look-up. So two tests in tests/client/test_waiting.py hold back other questions: the quote, and the look-ups of two calls behind a third.
+- `entlink receive` reads the orders that got in before its last `accept`. Two mocks in tests/client/test_connectors.py had endless orders, and now have one.
 - The planted defect "no line" now patches `WaitingLine.is_first`. The search must find it as before.
 
 ## One meter

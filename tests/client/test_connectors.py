@@ -17,6 +17,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 import pytest
 import qlink_interface as qlink
 
+import entlink
 from entlink import AsyncClient, AsyncOrder, Client, Denied, Lost, NodeUnreachable, Terms
 from entlink.cli import order as order_module
 from entlink.cli import receive as receive_module
@@ -62,7 +63,10 @@ def test_a_line_is_written_whole_however_little_each_write_takes(capfd, monkeypa
 
 
 def test_receive_fails_if_it_is_denied_during_its_last_order(monkeypatch):
-    monkeypatch.setattr(receive_module.pairs, "Client", MagicMock())
+    client = MagicMock()
+    client.__enter__.return_value = client.connect.return_value = client
+    client.receive.side_effect = [MagicMock(), entlink.NoOrder("no other has come")]
+    monkeypatch.setattr(receive_module.pairs, "Client", Mock(return_value=client))
     monkeypatch.setattr(Printer, "follow", Mock(side_effect=Denied("bob was removed")))
     with pytest.raises(CommandError, match="bob was removed"):
         receive_module.run(Mock(json=False, who=None, senders=None, orders=1))
@@ -327,6 +331,7 @@ def test_the_command_gives_up_the_pairs_of_an_order_that_nobody_could_find_again
 def test_receive_reads_on_if_its_node_does_not_answer_the_closing_accept(capfd):
     client = MagicMock()
     client.accept.side_effect = [None, NodeUnreachable("node b did not answer")]
+    client.receive.side_effect = [MagicMock(), entlink.NoOrder("no other has come")]
     args = Mock(json=False, senders=None, orders=1)
     with (
         patch.object(receive_module.pairs, "connected") as connected,
