@@ -276,3 +276,12 @@ def test_an_application_is_charged_for_the_work_of_its_hang_ups(rig, monkeypatch
     last.send(b"line\n"), other.send(b"line\n")
     rig.until(lambda: rig.data[others_number] and rig.data[number])
     assert now_ns() - began >= SECOND
+
+
+def test_slow_hang_ups_take_a_turn_each(rig, monkeypatch):
+    monkeypatch.setattr(limits, "thread_time_ns", lambda: 10 * MS * len(rig.closed))
+    for client, _ in [rig.greet(f"app{number}") for number in range(5)]:
+        client.close()
+    counts = []
+    rig.until(lambda: counts.append(len(rig.closed)) or len(rig.closed) == 5)
+    assert {*counts} == {*range(6)}

@@ -37,6 +37,8 @@ CROWD_FROM = 64
 ACCEPTS_PER_TURN = 8
 READ_BYTES_PER_TURN = 8 * 1024
 READS_PER_TURN = 8
+CLOSING_NS = 5 * MS
+"""Once hang-ups have taken so much of a turn, the rest wait for the next."""
 TURN_NS = 500 * US
 """A party's turn ends after so many reads, or with the step that takes it past this time."""
 GREETING_READS = 4
@@ -167,7 +169,7 @@ class ClientListener(metaclass=Slotted):
         self._parties = defaultdict(_Party, {"": self._strangers})
         self._queued: dict[_Party, None] = {}
         self._lingering: deque[tuple[int, _Connection]] = deque()
-        self._gone: list[tuple[int, _Party]] = []
+        self._gone: deque[tuple[int, _Party]] = deque()
         self._handshakers: list[SideThread[_Answered]] = []
         cpus = os.sched_getaffinity(os.getppid())  # It may have pinned this node until it is busy.
         self._spare_handshakes = min(MAX_HANDSHAKE_THREADS, len(cpus) // 2 or 1)
@@ -202,12 +204,13 @@ class ClientListener(metaclass=Slotted):
                 self._take_turn(_next_in(party))
             if not party.queue:
                 del self._queued[party]
-        for number, party in self._gone:
-            began = thread_time_ns()
+        left_ns = CLOSING_NS
+        while self._gone and left_ns > 0:
+            (number, party), began = self._gone.popleft(), thread_time_ns()
             self._service.client_closed(number, now)
-            party.allowance.charge(thread_time_ns() - began, now_ns())
-        self._gone.clear()
-        self.wake_at = self._lingering[0][0] if self._lingering else NEVER
+            party.allowance.charge(took_ns := thread_time_ns() - began, now_ns())
+            left_ns -= took_ns
+        self.wake_at = 0 if self._gone else self._lingering[0][0] if self._lingering else NEVER
         for party in self._queued:
             if not (party.queue and self._awaits_thread(next(iter(party.queue)))):
                 self.wake_at = min(self.wake_at, party.allowance.ready_at)
