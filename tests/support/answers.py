@@ -42,8 +42,8 @@ def quote(cluster, terms, **fields):
     return cluster.app("a").ask(wire.GetQuote, peer="b", terms=terms, **fields).quote
 
 
-def weigh(cluster, app, weight):
-    node = cluster.nodes["a"]
+def weigh(cluster, app, weight, at="a"):
+    node = cluster.nodes[at]
     apps = node.config.applications
     node.reload(replace(node.config, applications=apps | {app: replace(apps[app], weight=weight)}))
     cluster.run(0.1)

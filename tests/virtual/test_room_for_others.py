@@ -12,7 +12,6 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import as_measured
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
-from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_modest import MARGINAL
@@ -263,13 +262,13 @@ def test_a_key_order_can_book_its_share_beside_a_flood_of_patient_sets(deadline_
     assert_a_key_order_gets_a_third_beside(replace(SENSING, deadline_ms=deadline_ms), 58)
 
 
-@fails_if("is_queue_long", "a booking's pace cannot wait for over 5 s")
+@pytest.mark.parametrize("is_queue_long", [False, True])
 def test_a_key_order_can_book_its_share_beside_a_flood_of_large_orders(is_queue_long):
     flood = Terms("keep", 100, 0.9, 10_000 if is_queue_long else 5500, hold_ms=5)
     assert_a_key_order_gets_a_third_beside(flood, 6)
 
 
-@fails_if("is_burst", "long orders leave only the reserve to orders that must pass them")
+@pytest.mark.parametrize("is_burst", [False, True])
 def test_a_burst_of_long_orders_leaves_room_for_steady_short_ones(is_burst):
     short = {f"short{n}": (Terms("keep", 4, 0.8, 300), 7) for n in range(3)}  # 42% of the link
     long = Terms("keep", 60, 0.8, 3000)

@@ -203,14 +203,14 @@ def test_a_link_does_not_stand_mostly_idle_for_a_rare_flow():
     assert Run(rare + traffic(30, flood=(LARGE, 12)), 31).fulfilled("flood") > 45
 
 
-def test_a_key_order_keeps_pace_and_leaves_a_busy_link_to_sensing_orders():
+def test_a_key_order_keeps_pace_and_shares_a_busy_link_with_sensing_orders():
     measured = [Request(0, "key", KEY), *(Request(at_s, "b", key(100, 10_000)) for at_s in (5, 15))]
     stored = traffic(30, sense=(SENSING, 28), stream=(STREAM, 0.6))
     run = Run(measured + stored, 30, hardware(20, 20, 50))
-    assert run.pairs(*run.orders("key")) > 30 * KEY.pairs / 10_800
+    assert run.pairs(*run.orders("key")) > 0.35 * 200 * 30
     assert run.most_behind_s("key") < MOST_BEHIND_S
     assert run.longest_silence_s("key") < 5
-    assert run.fulfilled("sense") > 8 * 30
+    assert run.fulfilled("sense") > 7 * 30
 
 
 def test_a_key_order_takes_turns_with_one_long_stored_order():

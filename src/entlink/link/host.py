@@ -57,6 +57,8 @@ class Host:
     wall_ns: Callable[[], int] = int
     """The time of day, which may be wrong. It dates the records, and opens and closes windows."""
     uses_tickets: bool = True
+    weights: dict[str, float] = field(default_factory=dict)
+    """Those of the node's applications."""
     ticket_notes: TicketNotes = field(default_factory=TicketNotes)
     line: Line = field(init=False)
     copying: Copying = field(init=False)

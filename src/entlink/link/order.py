@@ -77,6 +77,8 @@ class LinkOrder(Struct, eq=False):
     """By commit stamp: this end's measurement results, until they are acknowledged."""
 
     # The order's clients
+    weight: float = 0.0
+    """The requester's present weight, once its end has told the lead. Its ticket has the first."""
     attended: bool = False
     """Whether a client at this end is reading the order."""
     cancelled: Reason | None = None

@@ -10,7 +10,7 @@ from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.model.incarnations import why_it_waits
 from entlink.model.names import measuring_nonce
-from entlink.wire.peer_messages import ArchiveBacklog, Attendance, CancelOrder, Merged, Summary
+from entlink.wire.peer_messages import ArchiveBacklog, CancelOrder, Merged, Summary
 from entlink.wire.records import Epoch
 
 _log = logging.getLogger("entlink.link")
@@ -76,7 +76,7 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
         if order.cancelled and not order.record.ended:
             end.role.tell(CancelOrder(order.name, order.cancelled), now)
         if not order.record.ended:
-            end.role.tell(Attendance(order.name, order.attended), now)
+            end.tell_attendance(order, now)
         if order.record.grant and order.record.grant.stamp not in end.grants.queue:
             end.fence(order, now)
         end.changed(order, now)

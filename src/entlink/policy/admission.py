@@ -3,11 +3,13 @@
 1. Its chance is at least its confidence, and so is that of every order that it goes before.
 2. It leaves the reserve free, further ahead than a newcomer could wait.
 3. If its flow has had more than its share, an order of those that have had less still fits.
-4. If its flow is not light, it does not keep bookings behind their lines.
+   Its flow's long orders fill no more than a part of that share in advance.
+4. It leaves other flows' bookings their share, and their lines too unless its flow is light.
 5. The qubits that it holds leave every booking its line, and every standing order its share.
 """
 
 import math
+from collections import Counter
 from functools import partial
 
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ from entlink.policy import booking_admission, explanations, limits, standing_adm
 from entlink.policy.advice import Advice
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
+from entlink.policy.denial import MEMORY_NS
 from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
 from entlink.policy.holding import costs_of_holds, has_qubits, takes_the_reserve
@@ -63,12 +66,15 @@ class Admission(Schedule):
     def _capacity(self) -> float:
         return self.standing.free - self.bookings.active_part
 
+    def _wishes(self) -> Counter[str]:
+        return self.bookings.wishes(MEMORY_NS)
+
     def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
         super().begin(clock, calibrated, link, now)
         self._claim, self._shapes, self._advice = WarmingClaim(), Shapes(self), Advice(self)
         self._accounts: dict[Slice, Flow] = {}
         if self._shares_on != (clock, calibrated):
-            self._shares = Shares(partial(needs_room, self), self.reserve)
+            self._shares = Shares(partial(needs_room, self), self._wishes, self.reserve)
             self._shares_on = clock, calibrated
         for job in list(self._shares.seated):
             self._shares.unseat(job, now)
@@ -170,6 +176,8 @@ class Admission(Schedule):
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         """An idle memory starts to fill, if that would let the job's retry in."""
         queue, shares, before = self.queue, self._shares, self.warmth
+        if is_booking(job.terms) and not job.window:
+            shares.wanted(flow, flow.plan.cost_ns, self._capacity, now)
         if queue.timed:
             anew = job.like(job.terms, now)  # The job may have spent its time waiting for them.
             blame_timed_sets(self, shares, job, lambda: not self.judge(anew, flow, now).cause, now)
@@ -229,6 +237,11 @@ class Admission(Schedule):
         self.lobby.waits.pop(job, None)
         self._shares.unseat(job, now)
 
+    def reweigh(self, job: Job, weight: float) -> None:
+        super().reweigh(job, weight)
+        if flow := self._shares.flows.get(job.flow):
+            flow.job.weight = weight
+
     def pace(self, job: Job, attended: bool, now: int) -> None:
         """A queued job that loses its place gets only the link's gaps."""
         if job in self.queue.by_job:
@@ -258,8 +271,8 @@ class Admission(Schedule):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
             self.follow_holds(now)
-            share, in_use = self._shares.share * job.weight, self._shares.light_part
-            is_light = self._shares.is_light(flow)
+            share = self._shares.most_booked(flow, self.standing.free, now)
+            in_use, is_light = self._shares.light_part, self._shares.is_light(flow)
             return booking_admission.judge(self, job, share, in_use, is_light, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
@@ -297,6 +310,8 @@ class Admission(Schedule):
         flow, used_ns = shares.seated[job], starts.used_ns(entry, now)
         if job.group and not job.window:
             shares.charge(flow, used_ns, starts.held_ns(entry), self._capacity, now)
+            if self.bookings.active:
+                shares.pay(flow, used_ns, self.standing.free, now)
         is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
         shares.timed_set_ended(job, flow, used_ns, is_last, now)
 
@@ -319,6 +334,8 @@ class Admission(Schedule):
                 shares.took(flow, entry, shuts_out_ns(self, shares, entry, flow, now), now)
             if not job.group:  # A leg pays when it ends.
                 flow.had += flow.grain
+                if self.bookings.active:
+                    shares.pay(flow, entry.plan.cost_ns, self.standing.free, now)
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
@@ -408,6 +425,8 @@ class Admission(Schedule):
         )
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
+        if job.terms.deadline_ns > NEWCOMER_WAITS_NS and not job.window:
+            keep = max(keep, min(shares.hurried_part, 1 - self.reserve))
         if self.slices.all:
             long = self.calendar.in_windows(now)
             job.spared = self.calendar.spared(job, shares.is_modest(flow), long, now)
@@ -451,6 +470,10 @@ class Admission(Schedule):
             is_behind = not shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
         is_behind |= shares.timed_rest_ns(job, flow, now) > 0
+        if job.terms.deadline_ns > NEWCOMER_WAITS_NS and (most := shares.most_queued(flow)) < 1:
+            ahead = self.queue.entries[: self.queue.position_of(entry.rank)]
+            own_ns = sum([each.time[0] for each in ahead if each.job.flow == job.flow])
+            is_behind |= own_ns > max(most * job.terms.deadline_ns - entry.time[0], 0)
         if plan.is_rationed:  # Beside flows that need them, it is promised half of its qubits.
             needs = plan.grant * entry.time[0] / max(entry.expires - now - entry.kept_ns, 1)
             is_behind |= needs > max(spare_qubits(self, shares, job), plan.grant / 2)

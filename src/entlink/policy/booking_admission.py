@@ -76,7 +76,7 @@ def _judge(
     if not schedule.calendar.has_time(of_line(job, line, now), now):
         return Judgement(chance, Cause.RESERVE)
     is_light &= bool(job.window) or own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
-    of_reserve = 1 - schedule.reserve if is_light else schedule.reserve * (starts > now)
+    of_reserve = 1 - schedule.reserve if is_light or starts > now else 0
     changes = schedule.booking_costs(job, line, of_reserve, now)
     return (
         Judgement(chance, Cause.QUEUE)

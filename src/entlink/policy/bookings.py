@@ -6,6 +6,7 @@ other order's chance allows for the instalments that can go before it.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -153,14 +154,19 @@ class Bookings:
         """Each booking gets its booked part of the gaps. Flows divide the rest by their weights.
 
         The scale is that of those weights, so a booking that comes or goes changes it little.
+        Beside another flow, none gets more than its limit.
         """
-        weights, own, booked = {}, 0, 0.0
+        weights, own, own_booked, booked = {}, 0, 0.0, 0.0
         for other, line in self.lines.items():
             if other is job or line.attended:
                 weights[other.flow], booked = other.weight, booked + line.booked
                 own += other.flow == job.flow
+                own_booked += line.booked * (other.flow == job.flow)
         scale = sum(weights.values()) / max(1 - booked, _LEAST_UNBOOKED)
-        return (job.weight / own + self.lines[job].booked * scale) * job.setting
+        weight = job.weight / own + self.lines[job].booked * scale
+        if job.max_share < (part := job.weight / scale + own_booked) < 1 and len(weights) > 1:
+            weight *= job.max_share / (1 - job.max_share) * (1 - part) / part
+        return weight * job.setting
 
     def share_out(self, most: float) -> None:
         """Each booking is owed what it booked. The rest of `most` goes to the smallest needs."""
@@ -282,6 +288,15 @@ class Bookings:
         mean += later
         wasted_ns = waste_ns * (1 + (until - first) / round_ns) if until > first else 0.0
         return mean + wasted_ns, mean * pair_ns, 2 * mean * pair_ns**2
+
+    def wishes(self, for_ns: int) -> Counter[str]:
+        """The part of the link that each flow's bookings could use for so long, and may."""
+        parts = Counter[str]()
+        for job, line in self._in_gaps():
+            if line.is_owed:
+                part = parts[job.flow] + job.remaining / self.rate_of(job) / for_ns
+                parts[job.flow] = min(part, job.max_share)
+        return parts
 
     def soonest_end_ns(self, now: int) -> float:
         """How soon the first booking ends, if those with readers have the link to themselves."""

@@ -72,11 +72,12 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
 def leaves_gaps(schedule: Schedule, shares: Shares, new: Booking) -> bool:
     """Whether modest flows' orders would fit between the turns, if a flow had this one more.
 
-    A flow's first standing order need not leave that, nor need those that fit in the reserve.
+    A modest flow's first standing order need not leave that, nor need those in the reserve.
     """
     standing, flow, cadence = schedule.standing, new.job.flow, new.cadence
     own = sum([each.part for job, each in standing.bookings.items() if job.flow == flow])
-    if not own or own + new.part <= schedule.reserve:
+    is_modest = flow not in shares.flows or shares.is_modest(shares.flows[flow])
+    if is_modest and (not own or own + new.part <= schedule.reserve):
         return True
     times = [cadence.starts + cadence.period_ns * n // _PHASES for n in range(_PHASES)]
     for other in shares.tightest_beside(flow):

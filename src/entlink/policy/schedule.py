@@ -400,6 +400,10 @@ class Schedule(ABC):
         """A measured job has had more pairs, or has lost some. Call `pace` next."""
         job.remaining, job.made, job.unsure = remaining, made, unsure
 
+    def reweigh(self, job: Job, weight: float) -> None:
+        """The operator has given the job's flow this weight. It counts from the next batch on."""
+        job.weight = weight
+
     def retime(self, job: Job, delays: Delays) -> None:
         """The job's next grants allow for these delays."""
         job.delays = delays

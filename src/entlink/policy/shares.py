@@ -2,7 +2,8 @@
 
 A flow is one application at one end. Its share of a link that is asked for more than it has is the
 max-min one: flows that ask for less than the level get all that they ask, and the rest the level,
-in proportion to their weights.
+in proportion to their weights. A booking asks for all the time that it could use. It gets that in
+the gaps between other orders, so a flow that would leave it too few has its orders spaced out.
 """
 
 import math
@@ -20,7 +21,7 @@ from entlink.policy.calendar import allowed
 from entlink.policy.denial import MEMORY_NS, Denial
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
-from entlink.policy.plans import Plan
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan
 
 _LASTING_NS = 4 * MEMORY_NS
 """Luck hardly moves what a flow asks of a full link over this long."""
@@ -38,6 +39,8 @@ HOARDING = 0.25
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MAX_FLOWS = 16_384
+_BUNCH = 2
+"""Beside a booking, a flow may run ahead of its share by `MEMORY_NS` and so many of its orders."""
 
 
 def has_place(places: int, new: Job, holders: Iterable[Job], reserve: float) -> bool:
@@ -56,6 +59,16 @@ def has_place(places: int, new: Job, holders: Iterable[Job], reserve: float) -> 
     return len(taken) < places and own < places * reserve * (1 - reserve) / (len(taken) + 1)
 
 
+def _level(asks: list[tuple[float, float]], capacity: float) -> float:
+    """The max-min level of flows that each ask so much for a unit of their weight, and have this."""
+    total = sum([weight for _, weight in asks])
+    for asked, weight in sorted(asks):
+        if asked * total > capacity:
+            return capacity / total
+        capacity, total = capacity - asked * weight, total - weight
+    return math.inf
+
+
 class Flow(Struct, eq=False):
     """`asked` and `had` are parts of the link's time, for each unit of weight."""
 
@@ -71,12 +84,18 @@ class Flow(Struct, eq=False):
     """`asked`, averaged over a longer time. Only the time in which the link was full counts."""
     is_always_over: bool = False
     """Whether that average is clearly above the flow's share."""
+    is_outdone: bool = False
+    """Whether it has had less than the mean of the flows that ask for more than the level."""
     grain: float = 0.0
     """What one of the flow's orders adds to `asked` and `had`."""
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
     rests_until: int = 0
+    paid_at: int = 0
+    """When its share beside the bookings will have covered its orders."""
+    yields_until: int = 0
+    """Until then it leaves the link to other flows' bookings."""
     denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
@@ -105,9 +124,13 @@ class Room(NamedTuple):
 
 
 class Shares(metaclass=Slotted):
-    def __init__(self, needs_room: Callable[[Job], bool], reserve: float) -> None:
-        """Room is kept only for orders that `needs_room` picks."""
-        self._needs_room = needs_room
+    def __init__(
+        self, needs_room: Callable[[Job], bool], wishes: Callable[[], Counter[str]], reserve: float
+    ) -> None:
+        """Room is kept only for orders that `needs_room` picks. `wishes` are those of bookings."""
+        self._needs_room, self._wishes = needs_room, wishes
+        self._weight = 1.0  # of all flows
+        self._with_wishes = 0, math.inf  # an expiry, and the level that counts the wishes
         self._reserve = reserve
         self.flows: dict[str, Flow] = {}
         self.seated: dict[Job, Flow] = {}
@@ -122,6 +145,8 @@ class Shares(metaclass=Slotted):
         """The shortest deadline among the flows that are expected back."""
         self.light_part = 0.0
         """The part of the link that is asked for by flows which would each fit in the reserve."""
+        self.hurried_part = 0.0
+        """The same for those whose orders are not long, which must pass any that are."""
         self.blame = Blame(2 * MEMORY_NS)
         self._asked = self._lately = 0.0
         self._at = 0
@@ -134,6 +159,10 @@ class Shares(metaclass=Slotted):
         self._kept_out: Flow | None = None
         self._denying: list[Flow] = []  # the flows whose timed sets have lately kept others out
         self._answered_at = self._blames_from = 0
+
+    @property
+    def _survey_ns(self) -> int:
+        return max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
@@ -175,7 +204,7 @@ class Shares(metaclass=Slotted):
             self._surveyed_at = now
             if now >= self._same_until or self.load > _SPARE:
                 self._survey(capacity, now)
-            self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
+            self._survey_at = now + self._survey_ns
         return flow
 
     def charge(self, flow: Flow, cost_ns: float, held_ns: float, capacity: float, now: int) -> None:
@@ -185,6 +214,32 @@ class Shares(metaclass=Slotted):
         flow.asked, flow.had = flow.asked + part, flow.had + part
         flow.holding += held_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
+
+    def wanted(self, flow: Flow, cost_ns: float, capacity: float, now: int) -> None:
+        """The flow could not book so much time. What it has booked is no part of the `capacity`."""
+        flow.grain, self._same_until = min(cost_ns / MEMORY_NS, 1 / 4) / flow.job.weight, 0
+        flow.asked += flow.grain
+        self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
+
+    def pay(self, flow: Flow, cost_ns: float, free: float, now: int) -> None:
+        """The flow has taken so much time beside bookings. Standing orders leave `free` to both."""
+        if flow.asked * self._weight > free:
+            step_ns = int(min(cost_ns / self._beside_bookings(flow, free, now), EXPECTED_NS))
+            flow.paid_at = max(flow.paid_at, now) + step_ns
+            flow.yields_until = flow.paid_at - MEMORY_NS - _BUNCH * step_ns
+            flow.expected_until = max(flow.expected_until, flow.paid_at)
+
+    def _beside_bookings(self, flow: Flow, free: float, now: int) -> float:
+        """The flow's part of the link, if the bookings' wishes count as asked for."""
+        until, level = self._with_wishes
+        if now >= until:
+            wishes, asks = self._wishes(), []
+            for name, each in self.flows.items():
+                asked = each.asked * math.exp(min(each.at - now, 0) / MEMORY_NS)
+                asks.append((asked + wishes[name] / each.job.weight, each.job.weight))
+            level = _level(asks, max(free, self._reserve, 0.01))
+            self._with_wishes = now + self._survey_ns, level
+        return level * flow.job.weight
 
     def timed_set_ended(
         self, job: Job, flow: Flow, used_ns: float, ends_a_run: bool, now: int
@@ -198,8 +253,7 @@ class Shares(metaclass=Slotted):
 
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
-        every_ns = max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
-        if now >= max(self._survey_at, self._at + every_ns):
+        if now >= max(self._survey_at, self._at + self._survey_ns):
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
@@ -235,8 +289,11 @@ class Shares(metaclass=Slotted):
         return is_due
 
     def rest_ns(self, flow: Flow, now: int) -> int:
-        """For how much longer the flow must leave the link idle."""
-        return flow.rests_until - now if now < flow.rests_until and not self.is_modest(flow) else 0
+        """For how much longer the flow must leave the link idle, or to others' bookings."""
+        until = flow.rests_until if now < flow.rests_until and not self.is_modest(flow) else now
+        if until < flow.yields_until and self._wishes().keys() - {flow.job.flow}:
+            until = flow.yields_until
+        return until - now
 
     def timed_rest_ns(self, job: Job, flow: Flow, now: int) -> int:
         """How long until the job can get in, if it is a timed set.
@@ -281,6 +338,24 @@ class Shares(metaclass=Slotted):
             return False
         return excess * excess <= self._luck * flow.grain and flow.asked * flow.job.weight <= 0.5
 
+    def most_queued(self, flow: Flow) -> float:
+        """The part of the time until a long order's deadline that its flow may fill."""
+        if flow.is_outdone or self.is_modest(flow):
+            return math.inf
+        return self._in_advance(self.share * flow.job.weight)
+
+    def most_booked(self, flow: Flow, free: float, now: int) -> float:
+        part = self.share * flow.job.weight
+        if not flow.queued or self.is_modest(flow):
+            return part
+        return self._in_advance(min(part, self._beside_bookings(flow, free, now)))
+
+    def _in_advance(self, part: float) -> float:
+        """What is promised cannot be shared again. So a flow over its share is promised less than
+        its part, unless that is the whole link. It gets the rest as the time comes.
+        """
+        return part * max(part, (1 - self._reserve) ** 2)
+
     def room(self, flow: Flow, unpaid_ns: float = 0.0) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.
 
@@ -312,24 +387,27 @@ class Shares(metaclass=Slotted):
         self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
         flows = list(self.flows.values())
         self.level, self.share, self.light_part, asked = math.inf, math.inf, 0.0, 0.0
+        self.hurried_part = 0.0
         for flow in flows:
             flow.fade(now)
             asked += (part := flow.asked * flow.job.weight)
             self.light_part += part * (part <= self._reserve)
+            if flow.job.terms.deadline_ns <= NEWCOMER_WAITS_NS:
+                self.hurried_part += part * (part <= self._reserve)
         self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
         capacity = min(capacity, asked / self.load) if self.load > 1 else capacity
         has_spare = asked - self._asked < (1 - _SPARE) * capacity and asked <= capacity
         self._same_until = min([flow.expected_until for flow in flows], default=0) * has_spare
+        self._weight = sum([flow.job.weight for flow in flows])
         if asked > capacity:
-            weight = total = sum([flow.job.weight for flow in flows])
-            for flow in sorted(flows, key=lambda flow: flow.asked):
-                if flow.asked * weight > capacity:
-                    self.level = capacity / weight
-                    self.share = max(self.level, 1 / total)
-                    self._luck = _SIGMAS**2 * self.share / 2
-                    break
-                capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
+            self.level = _level([(flow.asked, flow.job.weight) for flow in flows], capacity)
+            self.share = max(self.level, 1 / self._weight)
+            self._luck = _SIGMAS**2 * self.share / 2
             self._follow_lasting_demand(flows, now)
+            had = [flow.had for flow in flows if flow.asked > self.level]
+            mean = sum(had) / max(len(had), 1)
+            for flow in flows:
+                flow.is_outdone = flow.had < mean
         self._owed, self._least, self._examples = 0.0, [], None
         if self.level < math.inf and (under := self._under_the_level()):
             self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])

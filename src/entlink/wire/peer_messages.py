@@ -342,6 +342,8 @@ class Attendance(Struct, frozen=True, array_like=True, tag=43):
 
     name: str
     present: bool
+    weight: float = 0.0
+    """The requester's present weight, if it is at that end."""
 
 
 class Fenced(Struct, frozen=True, array_like=True, tag=44):

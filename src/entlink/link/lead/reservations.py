@@ -151,6 +151,8 @@ class Reservations:
         record = order.record
         unsure = record.committed - rules.acknowledged(record)
         self.policy.recount(job, max(rules.missing(record), 0), record.committed, unsure)
+        if order.weight and order.weight != job.weight:
+            self.policy.reweigh(job, order.weight)
         if attended:
             self._awaited.discard(order)
         attended |= order in self._awaited

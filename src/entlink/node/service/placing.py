@@ -29,7 +29,7 @@ from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Quoted, Refused
-from entlink.wire.peer_messages import Attendance, FreePlace, Place, Request, WantPlace
+from entlink.wire.peer_messages import FreePlace, Place, Request, WantPlace
 from entlink.wire.records import RecordedVerdict, Ticket
 
 _LINK_DOWN = refusal(Reason.LINK_DOWN)
@@ -261,7 +261,7 @@ class Placing:
         if order.name in self.asked and end.replica.is_shared(order):
             self._close(order.name)
             if not (end.leads or order.stored):  # A stored order waits for this end to arm.
-                end.role.tell(Attendance(order.name, order.attended), now)
+                end.tell_attendance(order, now)
 
     def measures(self, order: LinkOrder) -> None:
         """The follower runs the stream, and the lead takes a batch as its word not to refuse."""
