@@ -60,7 +60,7 @@ def has_place(places: int, new: Job, holders: Iterable[Job], reserve: float) -> 
 
 
 def _level(asks: list[tuple[float, float]], capacity: float) -> float:
-    """The max-min level of flows that each ask so much for a unit of their weight, and have this."""
+    """The max-min level. Each flow gives what it asks for a unit of weight, and its weight."""
     total = sum([weight for _, weight in asks])
     for asked, weight in sorted(asks):
         if asked * total > capacity:
