@@ -388,9 +388,25 @@ class End(metaclass=Slotted):
         """No pairs are made for an application that is not there to get them."""
         order.attend(present and not order.cancelled)
         if not order.record.ended:
-            self.role.tell(peer.Attendance(order.name, order.attended), now)
+            self.tell_attendance(order, now)
             if not order.attended:
                 self.fence(order, now)
+
+    def tell_attendance(self, order: LinkOrder, now: int) -> None:
+        order.weight = (weight := self._weight_of(order)) or order.weight
+        self.role.tell(peer.Attendance(order.name, order.attended, weight), now)
+
+    def follow_weights(self, now: int) -> None:
+        """The lead must hear if the operator has changed a weight while its orders are open."""
+        for order in [*self.book.open.values()] if self.replica.caught_up else ():
+            weight, known = self._weight_of(order), order.weight or order.record.ticket.weight
+            if weight and weight != known and not order.record.ended:
+                self.tell_attendance(order, now)
+
+    def _weight_of(self, order: LinkOrder) -> float:
+        """It is 0 unless this end has ordered measured pairs."""
+        is_own = order.side == records.REQUESTER and not order.stored
+        return self.host.weights.get(order.app, 0.0) if is_own else 0.0
 
     def cancel(self, order: LinkOrder, reason: Reason, now: int) -> None:
         """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""

@@ -149,8 +149,10 @@ class NodeLinks(metaclass=Slotted):
         if self._host.uses_tickets != config.tickets:
             self._host.uses_tickets = config.tickets
             self.tell_condition(self, now)
+        self._host.weights = {name: app.usable_weight for name, app in config.applications.items()}
         for link in self:
             link.end.book.follow_applications(config)
+            link.end.follow_weights(now)
             link.end.tickets.follow_applications()
             link.removal.follow(now)
             link.windows.review(now)
