@@ -10,7 +10,7 @@ import pytest
 from benchmarks.order_cost import each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (30_740, 3_700, 22, 27.5, 2.1),
+    "set": (30_790, 3_700, 22, 27.5, 2.1),
     "one by one": (33_390, 4_550, 25, 31.5, 2.1),
     "single": (29_540, 2_300, 20.5, 26, 2.1),
     "own ID": (33_090, 3_750, 24.5, 28, 4.1),

@@ -126,6 +126,15 @@ def test_a_key_order_keeps_out_no_application_that_is_within_its_share():
     assert fulfilled(orders) == len(orders)
 
 
+def test_it_keeps_out_no_batch_of_patient_orders_nor_the_small_ones_after_them():
+    cluster = started()
+    answered(cluster, key(50_000, 3_600_000))
+    assert not any([refusal(cluster, sets(3_000_000, 5000), "flood") for _ in range(8)])
+    small = paced(cluster, "flood", sets(500), 1, 11, 21)
+    cluster.run(22)
+    assert fulfilled(small) == len(small)
+
+
 @pytest.mark.parametrize("how", ["is done", "has lost its reader"])
 def test_a_flood_has_the_link_again_once_the_key_order(how):
     cluster = started()

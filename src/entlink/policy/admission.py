@@ -9,7 +9,6 @@
 """
 
 import math
-from collections import Counter
 from functools import partial
 
 from msgspec.structs import replace
@@ -66,7 +65,7 @@ class Admission(Schedule):
     def _capacity(self) -> float:
         return self.standing.free - self.bookings.active_part
 
-    def _wishes(self) -> Counter[str]:
+    def _wishes(self) -> dict[str, float]:
         return self.bookings.wishes(MEMORY_NS)
 
     def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
@@ -351,7 +350,7 @@ class Admission(Schedule):
         if judgement.cause is None:
             return Quote(judgement.chance)
         shares, chance, cause = self._shares, judgement.chance, judgement.cause
-        rest_ns = max(shares.rest_ns(flow, now), shares.timed_rest_ns(job, flow, now))
+        rest_ns = max(shares.rest_ns(job, flow, now), shares.timed_rest_ns(job, flow, now))
         quote, clear_ns = explanations.refusal(self, job, chance, cause, now, rest_ns)
         may_search = partial(shares.may_have_offers, flow, now)
         return self._advice.complete(job, quote, now, clear_ns, may_search)
@@ -373,7 +372,7 @@ class Admission(Schedule):
             return Wait(flow, until, until)  # Most of a group's rounds are cancelled.
         if self._shares.load < CALM_LOAD:
             return None
-        is_resting = self._shares.rest_ns(flow, now) > 0
+        is_resting = self._shares.rest_ns(job, flow, now) > 0
         if is_resting or (queued > SHORT_QUEUE and not self._shares.is_modest(flow)):
             return None
         is_in_vain = risk(*self.queue.ahead(1, now), until - now) > _IN_VAIN
@@ -468,7 +467,7 @@ class Admission(Schedule):
         is_behind = self.lobby.has_modest_before(flow, shares) if self.lobby.waits else False
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not shares.is_light(flow) and self.bookings.behind_ns(now) > 0
-        is_behind |= shares.rest_ns(flow, now) > 0
+        is_behind |= shares.rest_ns(job, flow, now) > 0
         is_behind |= shares.timed_rest_ns(job, flow, now) > 0
         if job.terms.deadline_ns > NEWCOMER_WAITS_NS and (most := shares.most_queued(flow)) < 1:
             ahead = self.queue.entries[: self.queue.position_of(entry.rank)]

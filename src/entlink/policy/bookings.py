@@ -6,7 +6,6 @@ other order's chance allows for the instalments that can go before it.
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -289,12 +288,12 @@ class Bookings:
         wasted_ns = waste_ns * (1 + (until - first) / round_ns) if until > first else 0.0
         return mean + wasted_ns, mean * pair_ns, 2 * mean * pair_ns**2
 
-    def wishes(self, for_ns: int) -> Counter[str]:
+    def wishes(self, for_ns: int) -> dict[str, float]:
         """The part of the link that each flow's bookings could use for so long, and may."""
-        parts = Counter[str]()
+        parts: dict[str, float] = {}
         for job, line in self._in_gaps():
             if line.is_owed:
-                part = parts[job.flow] + job.remaining / self.rate_of(job) / for_ns
+                part = parts.get(job.flow, 0) + job.remaining / self.rate_of(job) / for_ns
                 parts[job.flow] = min(part, job.max_share)
         return parts
 

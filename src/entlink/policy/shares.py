@@ -39,8 +39,9 @@ HOARDING = 0.25
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MAX_FLOWS = 16_384
-_BUNCH = 2
-"""Beside a booking, a flow may run ahead of its share by `MEMORY_NS` and so many of its orders."""
+_BUNCH, _AHEAD = 2, 1 / 3
+"""Beside a booking, a flow may run ahead of its share by `MEMORY_NS` and so many of its orders,
+or else by this part of an order's deadline."""
 
 
 def has_place(places: int, new: Job, holders: Iterable[Job], reserve: float) -> bool:
@@ -94,8 +95,8 @@ class Flow(Struct, eq=False):
     rests_until: int = 0
     paid_at: int = 0
     """When its share beside the bookings will have covered its orders."""
-    yields_until: int = 0
-    """Until then it leaves the link to other flows' bookings."""
+    step_ns: int = 0
+    """What its last order added to that."""
     denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
@@ -125,11 +126,14 @@ class Room(NamedTuple):
 
 class Shares(metaclass=Slotted):
     def __init__(
-        self, needs_room: Callable[[Job], bool], wishes: Callable[[], Counter[str]], reserve: float
+        self,
+        needs_room: Callable[[Job], bool],
+        wishes: Callable[[], dict[str, float]],
+        reserve: float,
     ) -> None:
         """Room is kept only for orders that `needs_room` picks. `wishes` are those of bookings."""
         self._needs_room, self._wishes = needs_room, wishes
-        self._weight = 1.0  # of all flows
+        self._weight = self._free = 1.0  # of all flows, and the time that standing orders leave
         self._with_wishes = 0, math.inf  # an expiry, and the level that counts the wishes
         self._reserve = reserve
         self.flows: dict[str, Flow] = {}
@@ -223,10 +227,10 @@ class Shares(metaclass=Slotted):
 
     def pay(self, flow: Flow, cost_ns: float, free: float, now: int) -> None:
         """The flow has taken so much time beside bookings. Standing orders leave `free` to both."""
+        self._free = free
         if flow.asked * self._weight > free:
-            step_ns = int(min(cost_ns / self._beside_bookings(flow, free, now), EXPECTED_NS))
-            flow.paid_at = max(flow.paid_at, now) + step_ns
-            flow.yields_until = flow.paid_at - MEMORY_NS - _BUNCH * step_ns
+            flow.step_ns = int(min(cost_ns / self._beside_bookings(flow, free, now), EXPECTED_NS))
+            flow.paid_at = max(flow.paid_at, now) + flow.step_ns
             flow.expected_until = max(flow.expected_until, flow.paid_at)
 
     def _beside_bookings(self, flow: Flow, free: float, now: int) -> float:
@@ -236,7 +240,7 @@ class Shares(metaclass=Slotted):
             wishes, asks = self._wishes(), []
             for name, each in self.flows.items():
                 asked = each.asked * math.exp(min(each.at - now, 0) / MEMORY_NS)
-                asks.append((asked + wishes[name] / each.job.weight, each.job.weight))
+                asks.append((asked + wishes.get(name, 0) / each.job.weight, each.job.weight))
             level = _level(asks, max(free, self._reserve, 0.01))
             self._with_wishes = now + self._survey_ns, level
         return level * flow.job.weight
@@ -288,11 +292,13 @@ class Shares(metaclass=Slotted):
             flow.offers_at = now + _OFFERS_EVERY_NS
         return is_due
 
-    def rest_ns(self, flow: Flow, now: int) -> int:
+    def rest_ns(self, job: Job, flow: Flow, now: int) -> int:
         """For how much longer the flow must leave the link idle, or to others' bookings."""
         until = flow.rests_until if now < flow.rests_until and not self.is_modest(flow) else now
-        if until < flow.yields_until and self._wishes().keys() - {flow.job.flow}:
-            until = flow.yields_until
+        if until < flow.paid_at and flow.asked * self._weight > self._free:
+            ahead_ns = max(MEMORY_NS + _BUNCH * flow.step_ns, int(_AHEAD * job.terms.deadline_ns))
+            if until < flow.paid_at - ahead_ns and self._wishes().keys() - {job.flow}:
+                until = flow.paid_at - ahead_ns
         return until - now
 
     def timed_rest_ns(self, job: Job, flow: Flow, now: int) -> int:
