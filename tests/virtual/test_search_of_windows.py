@@ -12,6 +12,7 @@ from entlink.node.service.windows import WindowService
 from entlink.policy.admission import Admission
 from entlink.policy.calendar import Calendar
 from entlink.policy.meters import Meter, Meters
+from entlink.policy.shares import Shares
 from tests.support.virtual import ONE_PAIR, SENSING, key
 from tests.support.windows import HOUR_S, Desk, network, poisson
 from tests.virtual.test_limits import limit
@@ -50,6 +51,7 @@ def kinds(cluster):
 def test_the_audit_finds_a_window_that_others_orders_ignore(monkeypatch):
     monkeypatch.setattr(Calendar, "spared", lambda *_: 0.0)
     monkeypatch.setattr(Calendar, "fit", lambda *_: None)
+    monkeypatch.setattr(Shares, "pay", lambda *_: None)  # The keys would hold the rivals back.
     cluster = beside_a_week_of_keys()
     play(cluster, "reckless sets", 25, apart_s=0.2)
     assert Kind.WINDOW_DENIED in kinds(cluster)
