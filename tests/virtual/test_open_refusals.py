@@ -1,5 +1,7 @@
 """Modest orders that other clients still get refused, or make fail. Each is a known issue."""
 
+import pytest
+
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
@@ -39,9 +41,9 @@ def test_it_does_so_at_any_node(has_workers):
     assert share_at_a_flooded_receiver(workers=3 if has_workers else 1) == 1
 
 
-@fails_if("is_seldom", "a place is kept for only 5 s")
-def test_it_does_so_at_any_pace_of_that_sender(is_seldom):
-    assert share_at_a_flooded_receiver(every_s=6 if is_seldom else 4) == 1
+@pytest.mark.parametrize("every_s", [4, 6, 20])
+def test_it_does_so_for_a_sender_that_orders_seldom(every_s):
+    assert share_at_a_flooded_receiver(every_s=every_s) == 1
 
 
 @fails_if("is_larger", "long orders must leave the reserve for the next newcomer")

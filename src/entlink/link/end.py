@@ -393,7 +393,7 @@ class End(metaclass=Slotted):
                 self.fence(order, now)
 
     def tell_attendance(self, order: LinkOrder, now: int) -> None:
-        order.weight = (weight := self._weight_of(order)) or order.weight
+        order.reweigh(weight := self._weight_of(order))
         self.role.tell(peer.Attendance(order.name, order.attended, weight), now)
 
     def follow_weights(self, now: int) -> None:

@@ -210,6 +210,10 @@ class LinkOrder(Struct, eq=False):
         if present and self.side == RECEIVER:
             self.vouched = True
 
+    def reweigh(self, weight: float) -> None:
+        """Only the requester's end knows the weight. The other says 0."""
+        self.weight = weight or self.weight
+
     def attend_there(self, present: bool) -> None:
         """The lead has heard that a client of the follower has begun to read, or has stopped."""
         self.far.is_attended, self.far.is_announced = present, True

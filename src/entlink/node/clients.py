@@ -35,7 +35,8 @@ ALWAYS_SEATED = 4
 AMPLE_SEATS = 2048
 _CROWD = 256
 """The work of greeting so many more clients does not count towards the cost of orders."""
-_PLACE_KEPT_NS = 5 * SECOND
+_PLACE_KEPT_NS, _LONGEST_PAUSE_NS = 5 * SECOND, 100 * SECOND
+"""A place is kept so long, or for three times a pause of up to the second between two askings."""
 _REPLACED = Error("busy", "this client has connected again")
 
 
@@ -71,7 +72,9 @@ def _may_compete(connection: ClientConnection, order: str, now: int) -> bool:
         if flow_of(order) in map(flow_of, connection.incoming):
             return now >= connection.contested_until
         if not free or now < connection.contested_until:
-            connection.contested_until = now + _PLACE_KEPT_NS
+            pause_ns, connection.contested_at = now - connection.contested_at, now
+            kept_ns = max(3 * pause_ns * (pause_ns <= _LONGEST_PAUSE_NS), _PLACE_KEPT_NS)
+            connection.contested_until = max(connection.contested_until, now + kept_ns)
     return True
 
 

@@ -80,6 +80,8 @@ class ClientConnection(metaclass=Slotted):
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
         """The orders that the client receives, and that have not ended or been read in full."""
+        self.contested_at = -NEVER
+        """When a sender that had none of those orders last asked for the last place."""
         self.contested_until = -NEVER
         """Until then, the last place is for a sender that has none of those orders."""
         self.incoming_elsewhere: Callable[[bool], int] = lambda _reserves: 0

@@ -394,7 +394,7 @@ class Lead(metaclass=Slotted):
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
             order.attend_there(attendance.present)
-            order.weight = attendance.weight or order.weight
+            order.reweigh(attendance.weight)
             self.advance(order, now)
 
     def _on_fenced(self, fenced: peer.Fenced, now: int) -> None:
