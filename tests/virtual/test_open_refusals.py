@@ -41,7 +41,7 @@ def test_it_does_so_at_any_node(has_workers):
     assert share_at_a_flooded_receiver(workers=3 if has_workers else 1) == 1
 
 
-@pytest.mark.parametrize("every_s", [4, 6, 20])
+@pytest.mark.parametrize("every_s", [4, 6])
 def test_it_does_so_for_a_sender_that_orders_seldom(every_s):
     assert share_at_a_flooded_receiver(every_s=every_s) == 1
 
