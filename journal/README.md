@@ -199,6 +199,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [Seven leads about receivers](leads-about-receivers.md)
 - [Two leads about measured orders that are no bugs](leads-about-ranks.md)
 - [Attempts to give modest applications more](attempts-at-shares.md)
+- [Shares of long orders](shares-of-long-orders.md)
 - [Checks that broke on crowded machines, and three false alarms](checks-on-crowded-machines.md)
 - [Making the checks strict again, and checking the record store](strict-checks.md)
 - [Testing 0.6.0's new parts, and the fixes to them](testing-after-0.6.0.md)

@@ -41,3 +41,27 @@ On 120 random mixes, goodput stayed at 0.949, and no mix broke a promise.
 
 On real processes we ran three seeds of 12 s, on three cores of a busy machine, which is far too few. The later build has other fixes too, so these medians show only that nothing fell.
 `overload` went from 0.38 to 0.60 of capacity, `crowded`'s modest orders from 0.92 to 0.95, and `fleeting` from 0.25 to 0.26. The last overstated its chances there, before and after.
+
+## Rule 5.5 of the independent check
+
+We wanted to allow a loss of 5%, and to enforce that in the run with heirs too. tests/virtual/test_contested_link.py has that link's load in virtual time, where the losses are close to those of real runs.
+These are the modest orders fulfilled in six to nine runs of 60 s, or three where it is alone.
+
+| Rule | Alone | Beside the flood | The usual run | With heirs |
+|---|---|---|---|---|
+| Before | 0.978 | 0.893 | 0.852 | 0.750 |
+| [Long orders are shared by weight](shares-of-long-orders.md) | | 0.893 | 0.865 | 0.730 |
+| **A flow over its share leaves gaps between its standing orders' turns** | | | | 0.845 |
+| Long orders leave twice what short ones have used | | | 0.883, from 0.872 | 0.835 |
+| A flood rests once it keeps out 1.5%, and not 4.5% | | 0.911, for 11% of the link's goodput | | |
+| Once it keeps out 0.3% | | 0.924, for 28% | | |
+
+So 5% is out of reach for this order. It needs about 120 of its 200 ms, and a set in front takes over 80 ms about one time in seven. Nothing is evicted, so only a link that mostly idles could spare it that.
+With heirs, the application also asks for 11% of a link on which an equal part is 10%, and a third of its refusals come while it is over its share.
+
+The rule stays at 15%. A limit of 10% would break at 63 of 330 orders, and real runs lose 33 to 43, which is too near for a check that must never fail by luck. The virtual test holds the gain instead.
+
+## A flood of short standing orders
+
+We counted a refused standing order as demand, as for a booking. The flood was then over its share, and the modest application lost no more named starts, where it had lost two fifths.
+But the flood got no order at all from then on, on a link that was nearly idle, since even one of its orders leaves too short a gap. That denies it its own share, so we took it back.

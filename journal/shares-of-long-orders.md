@@ -36,6 +36,9 @@ A stored order is charged for its whole hold, which is why the key order gets mo
 | Cap only a flow that has had more than the level | A lone flood swung about the level, and the steady third lost 12%. |
 | **Cap it unless it has had less than the mean flood** | The table above. |
 
+At first a flow could run ahead by only 3 s. That refused a batch of large orders with deadlines of an hour, and then the flow's small orders for a minute.
+So it may run ahead by a third of an order's deadline, and it waits only while it asks for more than an equal part.
+
 ## The cost
 
 Stored orders lose what key orders gain. Beside a key order, 28 sensing orders a second got 345 in 30 s, and now get 229. The key order got 679 pairs, and now gets 2,224.

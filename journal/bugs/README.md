@@ -148,6 +148,9 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A newcomer could hold no qubit beside a flow of large sets](newcomer-could-hold-no-qubit.md)
 - [Several small standing orders kept a window's orders out](small-standing-orders-kept-a-window-out.md)
 - [A limit lost count](limit-loses-count.md)
+- [A sender that ordered seldom found no place at a flooded receiver](seldom-sender-found-no-place.md)
+- [Weights hardly reached long orders](flood-starved-a-key-order.md)
+- [Long and standing orders kept modest orders out](long-orders-kept-modest-sets-out.md)
 - [Advice was not tried against the rule that admits](advice-was-not-tried.md)
 - [A free start was too short, and a quote knew no ticket](free-start-and-ticket-quote.md)
 
