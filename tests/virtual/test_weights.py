@@ -129,7 +129,7 @@ def test_a_key_order_keeps_out_no_application_that_is_within_its_share():
 def test_it_keeps_out_no_batch_of_patient_orders_nor_the_small_ones_after_them():
     cluster = started()
     answered(cluster, key(50_000, 3_600_000))
-    assert not any([refusal(cluster, sets(3_000_000, 5000), "flood") for _ in range(8)])
+    assert not any(refusal(cluster, sets(3_000_000, 5000), "flood") for _ in range(8))
     small = paced(cluster, "flood", sets(500), 1, 11, 21)
     cluster.run(22)
     assert fulfilled(small) == len(small)
