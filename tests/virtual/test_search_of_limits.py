@@ -14,10 +14,10 @@ def known(promise, *seeds):
     ("promise", "seeds"),
     [
         ("window_refuses", (14, 48, 113, 237, 319)),
-        ("newcomer_refused", (46, 128, 133)),
+        ("newcomer_refused", (46, 49, 128, 4101)),
         (("window_denied", "share_denied"), (292, 314, 910)),
         known("window_refuses", 178, 500, 830),
-        known("newcomer_refused", 49, 125, 140),
+        known("newcomer_refused", 125, 140),
         ("limit_passed", (20, 35, 143, 148)),
         ("locked_out", (447, 449, 694)),
         ("false", (4, 17, 18, 138, 163, 279, 508, 665, 812, 1137)),

@@ -258,7 +258,7 @@ class Calendar:
         for each in self._for_qubits(BRIEF_HOLD_NS, now, new):
             held[each.holds().flow] += each.qubits * (each.holds_in is None)
         few = [count for count in held.values() if count <= kept]
-        return 0 < new.qubits <= held[new.holds().flow] < kept and sum(few) <= kept
+        return 0 < new.qubits <= held[new.holds().flow] <= kept and sum(few) <= kept
 
     def beyond_limits(self, new: Demand, lasts_ns: int, limits: Limits, now: int) -> Quote | None:
         """The refusal, if the flow may not have this for so long. Its windows were judged."""

@@ -39,12 +39,11 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
 
     No room is kept for an order that an idle link would refuse. And an idle link takes an order
     that is soon over, or that the others are unlikely to meet. A newcomer's few held qubits
-    need leave no room for a set that would take those of the reserve.
+    need leave no room for an order that itself needs the reserve.
     """
     queue = schedule.queue
     examples = [flow for flow in room.examples if needs_room(schedule, flow.job)]
-    most = (1 - schedule.reserve) * schedule.link.qubits
-    narrow = [flow for flow in examples if not flow.plan.is_set or flow.plan.pairs <= most]
+    narrow = [flow for flow in examples if not _needs_the_reserve(schedule, flow)]
     if len(narrow) < len(examples) and schedule.calendar.is_newcomers(of_entry(entry, now), now):
         examples = narrow
     is_idle = not queue.entries and schedule.standing.part < schedule.reserve
@@ -67,6 +66,13 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
                 return False
         holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
         return all(_fits(schedule, shares, flow, holds, now) for flow in examples)
+
+
+def _needs_the_reserve(schedule: Schedule, flow: Flow) -> bool:
+    """Whether the flow's order needs more qubits than the reserve leaves, or most of that time."""
+    plan, left = flow.plan, 1 - schedule.reserve
+    is_wide = plan.is_set and plan.pairs > left * schedule.link.qubits
+    return is_wide or plan.alone.time[0] > left**2 * flow.job.terms.deadline_ns
 
 
 def leaves_gaps(schedule: Schedule, shares: Shares, new: Booking) -> bool:
