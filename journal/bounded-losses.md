@@ -26,7 +26,7 @@ The milestones for restores and their dismissal are gone. `LOST_ADMISSIONS` and 
 ## Wrong guesses
 
 - A span's own time first decided whether it was fresh. Seeds whose clocks jump failed. The store's time of receipt decides now, and what comes just after a break does not count, as it may have lain in a socket.
-- An emptied disk was first marked as restored, on the disk. Three tests of IDs during a catch-up then failed, so it is kept in memory. Either end's word is enough.
+- An emptied disk was first marked as restored, on the disk. Three tests of IDs during a catch-up then failed, so it is a note in the network's folder. Either end's word is enough.
 
 ## What it leaves
 

@@ -1312,3 +1312,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [One pause of a reader had sure orders refused](one-pause-refuses-sure-orders.md)
 - [Ready pairs hid an order's second grant](ready-pairs-hide-a-grant.md)
 - [A flow's first chances were raised to the confidence](first-chances-had-a-floor.md)
+- [Two stores named different lost orders, and one list was dropped](twins-name-other-lost-orders.md)
+- [Lists from an empty store left a removed link out in silence](empty-store-leaves-out-a-removed-link.md)

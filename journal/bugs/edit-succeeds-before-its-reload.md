@@ -6,7 +6,7 @@
 
 **Cause.** The command waited only for nodes whose secrets had changed, as wardens reported nothing else.
 
-**Fix.** A supervisor notes the version that last changed each part's excerpt, and a part tells which it has taken on. The warden reports those that are behind, and every edit waits for the ones that it concerns.
+**Fix.** A supervisor notes the version that last changed each part's excerpt, and a part tells which it has taken on. The warden reports those that are behind, and every edit waits for them. Waiting only for those that its own version concerned let the repeat of a failed edit succeed.
 
 **Cost.** A warden asks each concerned part after a version, and writes its report once or twice more. An edit fails after 30 s if such a part is paused.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told the ends that they had run before, although their folders count their starts.
 
-**Fix.** A node that has run from its folder and finds its disk empty says so in its catch-up. Unless an end knows that the link is new, the two note a loss. A store with no earlier milestone then names the time before as a gap. Hosts that are set up again have [no such evidence](../bounded-losses.md#what-no-witness-can-show).
+**Fix.** A node that has run from its folder and finds its disk empty notes its links there, and says so in their catch-ups. A later test showed that this must ignore `lost+found`, and outlast a restart. Unless an end knows that the link is new, the two note a loss. A store with no earlier milestone then names the time before as a gap. Hosts that are set up again have [no such evidence](../bounded-losses.md#what-no-witness-can-show).
 
 **Cost.** Own IDs then wait for the stores, as after a restore.
 

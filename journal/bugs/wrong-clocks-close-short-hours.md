@@ -8,6 +8,6 @@
 
 **Fix.** Spans that lie in the future by both the store's clock and the link's next span are taken back, from the leap that added them, and a twin cannot bring them back. Until that next span, such time is `unverified`. A span that begins after the cut is no proof. The other links' spans bound the end of an orphaned link.
 
-**Cost.** A link whose nodes have both left stays `unverified` until another link is heard, if the network has any. A store that is away from before the clocks return until their false time has passed cannot tell.
+**Cost.** A link whose nodes have both left stays `unverified` until another link is heard, if the network has any. A link that falls silent within an hour of a leap, which a store's own outage makes too, is `unverified` from that leap until it is heard again.
 
 **Test.** The last three in tests/virtual/test_wall_clocks.py.

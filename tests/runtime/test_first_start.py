@@ -60,7 +60,7 @@ def test_no_copy_of_a_new_folder_vouches_for_a_first_start(tmp_path):
     layout = new_layout(tmp_path / "first")
     copy = Layout(shutil.copytree(layout.directory, tmp_path / "copy"))
     for folder in layout, copy:
-        with noting_start(folder, "a", (), is_empty=True) as start:
+        with noting_start(folder, "a", (), empty_links=()) as start:
             assert start.is_first is (folder is layout)
 
 
@@ -73,3 +73,22 @@ def test_a_node_that_waits_for_its_stores_is_not_called_silent(tmp_path):
         supervisor.wait_ready()
         asked = (investigate(layout, "a/alice/unused", STORE_ARRIVAL_S - 0.1) for _ in range(4))
         assert any(asyncio.run(story).ends[0].status for story in asked)
+
+
+def test_a_node_remembers_that_it_has_found_its_disk_emptied(tmp_path):
+    layout, said = new_layout(tmp_path), []
+    for empty_links in ["a:b"], [], ["a:b"], []:
+        with noting_start(layout, "a", [layout.node_disk("a")], empty_links=empty_links) as start:
+            said.append(start.emptied)
+    assert said == [(), (), ("a:b",), ("a:b",)]
+
+
+def test_a_new_volume_counts_as_an_emptied_disk(tmp_path):
+    layout = new_layout(tmp_path)
+    with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
+        supervisor.wipe("a")
+        (layout.node_disk("a") / "lost+found").mkdir(parents=True)
+        supervisor.start("a")
+        supervisor.wait_ready()
+    assert layout.emptied_links("a").read_text() == "a:b"

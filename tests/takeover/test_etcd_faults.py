@@ -238,7 +238,7 @@ def test_an_edit_fails_if_a_node_that_it_concerns_cannot_reload(site, capsys, mo
         patch.setattr("entlink.cli.reload.TIMEOUT_S", 0)
         site.said(capsys, "app", "add", "carol", "b")
         site.await_reports(lambda report: report.revision.number == 3)
-        eventually(lambda: site.board.notices().reports[B].stale == {"b": 3})
+        eventually(lambda: site.board.notices().reports[B].stale == ["b"])
         with pytest.raises(CommandError, match="have not reloaded, and serve as before: b"):
             announce(site.first, ["b"])
 
@@ -253,3 +253,5 @@ def test_an_edit_of_no_secret_succeeds_only_once_it_holds(site, monkeypatch, can
     with client(site.first, "b", "alice") as alice:
         is_limited = bool(alice.quote("c", key(10, 60_000)).limit)
     assert (status, is_limited) == ((2, False) if cannot_reload else (0, True))
+    command(site.first, "workers", 1, "c")
+    assert command(site.first, "reload") == status

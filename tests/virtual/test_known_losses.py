@@ -173,3 +173,24 @@ def test_an_order_whose_count_has_been_dropped_is_not_taken_for_lost(monkeypatch
     cluster.recorders[0].kill()
     cut_power(cluster, with_station=True)
     assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="new")) == ["fulfilled"]
+
+
+def test_two_stores_that_each_have_other_lost_orders_free_neither_id():
+    cluster = recorded_cluster(stores=2, seed=1)
+    cluster.run(8)
+    copies = copy_disks(cluster)
+    for away, id in zip(cluster.recorders, ("first", "second"), strict=True):
+        away.kill()
+        assert run_to_end(cluster, cluster.app("a").order("b", key(20), id=id)) == ["fulfilled"]
+        cluster.run(12)
+        next(each for each in cluster.recorders if each is not away).kill()
+        cluster.inject("kill_station", "a:b", for_s=0.1)
+        restart(cluster, copies)
+        away.revive()
+        cluster.run(3)
+    cluster.recorders[0].revive()
+    restart_applications(cluster)
+    cluster.run(3)
+    repeats = [cluster.app("a").order("b", key(20), id=id) for id in ("first", "second")]
+    cluster.run(2)
+    assert all(each.declined for each in repeats)

@@ -244,3 +244,22 @@ def test_a_recorder_whose_clock_is_ahead_ends_an_orphaned_link_in_time():
     recorder.skew_s = 0
     ((_, gap_end_s),) = bill(cluster).links["c:d"].gaps
     assert gap_end_s < now_s + 600
+
+
+def test_a_store_that_stopped_while_the_clocks_were_ahead_closes_no_hour_of_that_leap():
+    cluster = recorded_cluster()
+    (recorder,) = cluster.recorders
+    fulfil(cluster)
+    hour = recorder.wall_s // 3600
+    step_clocks(cluster, 2 * HOUR_NS)
+    cluster.run(9)
+    recorder.kill()
+    step_clocks(cluster, -2 * HOUR_NS)
+    fulfil(cluster)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=30)
+    step_clocks(cluster, 3 * HOUR_NS)
+    recorder.revive()
+    cluster.run(1)
+    (coverage,) = recorder.ask(GetUsage(Selection(hour, hour + 1))).links
+    assert coverage.state == "unverified"

@@ -154,7 +154,7 @@ def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -
 
 
 def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> None:
-    """A host has a version before its parts do, so those that it concerns must have it too."""
+    """A host has a version before its parts do, so they must have all that concerns them."""
     board, number = Board(layout, network), network.revision.number
     deadline_s = time.monotonic() + TIMEOUT_S
     while True:
@@ -166,9 +166,7 @@ def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> N
         ]
         current = (h.name for h in hosts if h.state == "up" and h not in behind)
         reports = (notices.reports[at] for at in current if at not in excused)
-        lagging = {
-            part for report in reports for part, since in report.stale.items() if since >= number
-        }
+        lagging = {part for report in reports for part in report.stale}
         if not (late or lagging) or time.monotonic() > deadline_s:
             break
         time.sleep(5 * POLL_S)

@@ -13,11 +13,23 @@ from entlink.link.history.replica import SERVING, Replica
 from entlink.link.milestones import Milestones
 from entlink.link.store_word import StoreWord
 from entlink.link.usage.coverage import Audience
-from entlink.model.milestones import Reach, Topic, beyond, joined, name_digest, of_topic, unbounded
+from entlink.model.milestones import (
+    MAX_LOST_NAMES,
+    Reach,
+    Topic,
+    beyond,
+    joined,
+    name_digest,
+    of_topic,
+    unbounded,
+)
 from entlink.model.time import MS, NEVER
 from entlink.wire.recording import Copies
 from entlink.wire.records import Milestone
 
+_DIGEST_BYTES = len(name_digest(""))
+_MAX_NAMES_BYTES = 2 * MAX_LOST_NAMES * _DIGEST_BYTES
+"""Twins can each have orders that the other lacks."""
 _OF_ANY_LINEAGE = int(Topic.LOSSES), 0
 
 _log = logging.getLogger("entlink.link")
@@ -154,8 +166,11 @@ class LostOrders:
             )
             if is_lost and not self.are_recent(now) and self._replica.state is SERVING:
                 self._milestones.publish(self._learn(now))
-        if is_lost and len(copies.lost_names) > len(self._names):
-            self.exist, self._names = True, copies.lost_names
+        if is_lost and (news := _digests(copies.lost_names) - _digests(self._names)):
+            self.exist, self._names = (
+                True,
+                (b"".join(sorted(news)) + self._names)[:_MAX_NAMES_BYTES],
+            )
             self._alarms[self._forget_names, None] = now + self._audience.retention_ms * MS
 
     def note_unused(self, name: str) -> None:
@@ -163,3 +178,7 @@ class LostOrders:
 
     def _forget_names(self, _: None, now: int) -> None:
         self._names = b""
+
+
+def _digests(packed: bytes) -> set[bytes]:
+    return {packed[at : at + _DIGEST_BYTES] for at in range(0, len(packed), _DIGEST_BYTES)}

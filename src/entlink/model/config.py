@@ -132,8 +132,8 @@ class Start(NamedTuple):
     """How many of the node's starts have followed no clean stop, with this one."""
     is_first: bool = False
     """The node has surely never run before, on any disk."""
-    is_emptied: bool = False
-    """It has run from this folder before, and its disk has nothing."""
+    emptied: tuple[str, ...] = ()
+    """The links that it had when it last found its disk empty, although it had run before."""
 
 
 class NodeConfig(Struct, frozen=True):

@@ -72,6 +72,8 @@ def lacking_links(
     """Those of which the store may lack selected orders. It must know the network's `links`."""
     question = queries.GetUsage(of, has_rows=False, with_refusals=with_refusals)
     states = {each.link: each.state for each in store.ask(question, queries.UsageAnswer).links}
+    if (recorder := store.client.recorder) and recorder.health.is_filling:
+        links = *links, *store.client.network.removals  # Only its twin may know those.
     expected = {*states, *links_in(of, links)}
     return sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))
 

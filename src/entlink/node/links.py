@@ -119,7 +119,7 @@ class NodeLinks(metaclass=Slotted):
             self._add_removed(name)
         self.configure(config, now)
         for link in self:
-            link.end.replica.was_emptied = config.start.is_emptied
+            link.end.replica.was_emptied = link.end.link in config.start.emptied
             if link.end.succession.is_disk_left_behind:
                 link.note_old_disk()
 

@@ -132,6 +132,13 @@ class Known(Struct, array_like=True, tag=2):
             return self.through_ms
         return min((start for start, end in self.leaps if start <= now_ms < end), default=now_ms)
 
+    def _unheard_ms(self, now_ms: int) -> int:
+        """If the link fell silent soon after a leap, its clocks may have returned unseen."""
+        start, end = self.leaps[-1] if self.leaps else (NEVER, NEVER)
+        is_silent = now_ms > self.through_ms + LEAP_MS
+        is_recent = self.through_ms - end < min(end - start, HOUR_MS)
+        return min(start if is_silent and is_recent else NEVER, self._reached_ms(now_ms))
+
     def _reopen_future(self, now_ms: int) -> None:
         """The link can yet have orders in it. Spans cover it again, unless both ends restart."""
         if (ms := self._reached_ms(now_ms)) < self.through_ms:
@@ -245,7 +252,7 @@ class Known(Struct, array_like=True, tag=2):
         if is_removed and proof.get(link, 0) <= self.through_ms:
             return NEVER
         is_heard = proof.get(link, NEVER) < NEVER
-        reached = {link: self.through_ms if is_heard else self._reached_ms(asked.now_ms)}
+        reached = {link: self.through_ms if is_heard else self._unheard_ms(asked.now_ms)}
         for node in asked.refusing:
             latest = self.ends.get(node) or self.ends.get("") or Latest()
             reached[end_of(link, node)] = max(latest.refusals_ms, self.began_ms)

@@ -18,6 +18,7 @@ from entlink.lab.virtual.stream import StreamEnd, VirtualStream
 from entlink.lab.virtual.timing import Timing
 from entlink.link.tickets.notes import TicketNotes
 from entlink.model.config import LinkEnd, NodeConfig
+from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
 from entlink.runtime.config.vault import SECRET_BYTES
@@ -74,6 +75,7 @@ class NodeProcess(Process):
         self._writing: list[Job] = []  # a sync and a chore, at most
         self._just_synced = False
         self._last_mark = ""
+        self._emptied: tuple[str, ...] = ()
 
     @property
     def cores(self) -> list[Node]:
@@ -204,8 +206,11 @@ class NodeProcess(Process):
 
     def _boot(self) -> None:
         config, mark, self._last_mark = self.placement.of_node(self.config), self._last_mark, ""
-        is_emptied = self.has_run and not self.disk.names()
-        start = config.start._replace(is_first=self.is_unstarted, is_emptied=is_emptied)
+        if self.has_run and not self.disk.names():
+            self._emptied = tuple(link_name(config.name, end.peer) for end in config.links)
+        start = config.start._replace(
+            is_first=self.is_unstarted, emptied=self._emptied * self.has_run
+        )
         config, self.is_unstarted, self.has_run = replace(config, start=start), False, True
         self._note_sharing(config.reserve)
         try:

@@ -105,8 +105,8 @@ class HostReport(Struct, omit_defaults=True):
     """By node, the digests of revoked tokens that its version still names. Standbys keep them."""
     lagging: list[str] = []
     """The nodes that may run there with other secrets than its version names."""
-    stale: dict[str, int] = {}
-    """The parts that have yet to take on a version which concerns them, with its number."""
+    stale: list[str] = []
+    """The parts that have yet to take on a version which concerns them."""
     trial: Trial | None = None
     trouble: str = ""
 

@@ -225,6 +225,9 @@ class Layout:
         """
         return self.run / f"{node}.unstarted"
 
+    def emptied_links(self, node: str) -> Path:
+        return self.run / f"{node}.emptied"
+
     def unplanned_starts(self, node: str) -> Path:
         """It counts the node's starts that followed no clean stop."""
         return self.run / f"{node}.unplanned"

@@ -3,7 +3,7 @@
 import logging
 import os
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Timer
@@ -28,9 +28,10 @@ log = logging.getLogger(__name__)
 
 @contextmanager
 def noting_start(
-    layout: Layout, node: str, ledgers: Iterable[Path], *, is_empty: bool
+    layout: Layout, node: str, ledgers: Iterable[Path], *, empty_links: Collection[str]
 ) -> Iterator[Start]:
     """`ledgers` are those of the last run, which may have had other workers.
+    `empty_links` are all of the node's if its disk has nothing.
 
     A start that fails is not counted, and leaves the marks of a clean stop as they were.
     """
@@ -38,8 +39,9 @@ def noting_start(
     is_clean = all(map(os.path.exists, marks))
     with suppress(OSError, ValueError):
         count = int(layout.unplanned_starts(node).read_text())
+    emptied = _note_emptied(layout.emptied_links(node), empty_links if count else ())
     is_first = _use_up(layout.first_start(node))
-    yield Start(is_clean, count + (not is_clean), is_first, is_empty and count > 0)
+    yield Start(is_clean, count + (not is_clean), is_first, emptied)
     for mark in marks:
         with suppress(OSError):
             mark.unlink()
@@ -61,6 +63,15 @@ def timing_reads(folder: Path) -> Iterator[None]:
         timer.cancel()
         if timer.is_alive():
             timer.join()
+
+
+def _note_emptied(note: Path, links: Collection[str]) -> tuple[str, ...]:
+    """The node may restart before it meets its peers, and its disk is then no longer empty."""
+    with suppress(OSError):
+        if not links:
+            return tuple(note.read_text(errors="replace").split())
+        files.write(note, " ".join(links).encode(), files.PRIVATE)
+    return tuple(links)
 
 
 def _use_up(note: Path) -> bool:

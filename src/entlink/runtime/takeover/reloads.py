@@ -40,17 +40,17 @@ class Reloads:
                 self._marks[node] = wanted
         return lagging
 
-    def stale(self, network: Network, host: str) -> dict[str, int]:
-        """The parts that have yet to take on a version which concerns them, with its number."""
+    def stale(self, network: Network, host: str) -> list[str]:
+        """The parts that have yet to take on a version which concerns them."""
         concerns = shared_concerns(self._layout)
-        if concerns.version < (number := network.revision.number):
-            return dict.fromkeys(network.parts_on(host), number)
+        if concerns.version < network.revision.number:
+            return [*network.parts_on(host)]
         self._versions = {part: self._versions.get(part, 0) for part in concerns.since}
-        return {
-            part: since
+        return [
+            part
             for part, since in concerns.since.items()
             if self._is_behind(part, lambda: self._versions[part] < since)  # noqa: B023
-        }
+        ]
 
     def _is_behind(self, part: str, seems_so: Callable[[], bool]) -> bool:
         """It never waits, and a paused part gets only one question."""

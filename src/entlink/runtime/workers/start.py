@@ -29,7 +29,8 @@ def start_node(
     cpus = count.usable_cpus(is_supervised=is_supervised)
     try:
         with timing_reads(folder):
-            former_homes, is_empty = ledgers.homes_in(folder), not matching(folder, "*")
+            former_homes = ledgers.homes_in(folder)
+            is_empty = not any(disk_swap.is_data(path.name) for path in matching(folder, "*"))
             _prepare(folder, settings, cpus)
             homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
@@ -37,7 +38,8 @@ def start_node(
     since = options.baton.unused_since or settings.network.revision.number
     stops = tuple(name_of_stop(layout.clean_stop(name, home)) for home in former_homes)
     baton = options.baton._replace(unused_since=since, stops=stops)
-    with noting_start(layout, name, former_homes, is_empty=is_empty) as start:
+    empty_links = [*links_at(name, settings.network.links)] if is_empty else []
+    with noting_start(layout, name, former_homes, empty_links=empty_links) as start:
         settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
         if len(homes) == 1:
             return NodeHost(loop, layout, settings, homes[0], options.machine)

@@ -1,0 +1,13 @@
+# Two stores named different lost orders, and one list was dropped
+
+**Found by.** A test on real processes.
+
+**How it showed.** After two rollbacks, each store had an order that the other lacked. Both answered, and one ID was still billed twice.
+
+**Cause.** The link kept only the longer list.
+
+**Fix.** It keeps their union.
+
+**Cost.** Up to twice the memory for those names.
+
+**Test.** The last in tests/virtual/test_known_losses.py.
