@@ -3,7 +3,7 @@
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.trial import run_case
 from entlink.link import knowledge
-from entlink.node.api import parking
+from entlink.node.api import agenda, parking
 
 
 def count_sleepers(queue, end, now):
@@ -30,3 +30,10 @@ def test_no_request_sleeps_once_its_wait_is_over(monkeypatch):
         for seed in range(2):
             assert not run_case(draw(seed)).failures
     assert any(sleepers)
+
+
+def test_no_promise_needs_a_request_to_be_spared_the_backlog(monkeypatch):
+    monkeypatch.setattr(agenda, "MOST_AWAKE", 0)
+    monkeypatch.setattr(agenda, "SLICE", 1)
+    for draw in DRAWS.values():
+        assert not run_case(draw(0)).failures

@@ -13,7 +13,6 @@ from entlink.wire import recording
 from entlink.wire.queries import GetRefusals, GetUsage, ListOrders
 from tests.support.bills import agreed, checkpointed, fulfil, recorded_cluster, restart, total
 from tests.support.disks import acknowledged
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_archive_copy import end_of
 
@@ -345,7 +344,7 @@ def test_a_file_that_cannot_be_read_is_given_up_only_after_a_while(for_s):
     assert (len(found.orders), found.links["a:b"].state) == expected
 
 
-@fails_if("is_split", "a worker can read a dead recorder's greeting after its successor's")
+@pytest.mark.parametrize("is_split", [False, True])
 def test_a_recorder_that_restarts_while_a_node_is_paused_is_not_turned_away(is_split):
     for life in range(20):
         cluster = recorded_cluster(seed=life, timing=Timing(workers=1 + is_split))

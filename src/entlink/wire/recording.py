@@ -206,6 +206,8 @@ class Hello(_Message):
     token: str
     cursors: list[bytes]
     """The `cursor` of the last batch that the store has from each of this node's workers."""
+    made_at: int | None = None
+    """A hub's worker that passes it on says when the connection was made."""
 
 
 class Stored(_Message):

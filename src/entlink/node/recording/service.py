@@ -75,6 +75,7 @@ class _AboutOpen(NamedTuple):
 class _Caller:
     connection: ClientConnection
     unread: bytearray = field(default_factory=bytearray)
+    made_at: int = 0
     recorder: str = ""
     token_digest: bytes = b""
     store: str = ""
@@ -169,10 +170,11 @@ class Recording:
         caller.unread += data
         *lines, caller.unread = caller.unread.split(b"\n") if b"\n" in data else [caller.unread]
         for line in map(bytes, lines):
+            is_hello = caller.shipment is None
             if not connection.closed:
                 self._read(caller, line, now)
             if not connection.closed:
-                self.relay(number, line + b"\n")
+                self.relay(number, _dated(line, caller) if is_hello else line + b"\n")
         most = recording.MAX_LINE_BYTES if caller.store else MAX_REQUEST_BYTES
         if len(caller.unread) > most:
             self._deny(caller, f"a line is at most {most} bytes")
@@ -220,9 +222,13 @@ class Recording:
         if not (store := self._store_of(hello.recorder, digest)):
             self._deny(caller, "wrong recorder or token for this node")
             return
+        caller.made_at = caller.connection.made_at if hello.made_at is None else hello.made_at
         for other in self._greeted():
             if other.recorder == hello.recorder:
-                self._deny(other, "this recorder has connected again")
+                earlier = caller if caller.made_at < other.made_at else other
+                self._deny(earlier, "this recorder has connected again")
+                if earlier is caller:  # A node that was paused reads its connections in any order.
+                    return
         self._clients.strangers.pop(caller.connection, None)
         caller.recorder, caller.token_digest, caller.store = hello.recorder, digest, store
         caller.shipment = Shipment(self._host.log.ledger.spool(hello.cursors), self.worker)
@@ -402,3 +408,10 @@ class Recording:
             self._host.totals.clear()
         elif totals := self._host.totals.take_news(offset_of, count):
             self._host.log.spool(totals)
+
+
+def _dated(line: bytes, caller: _Caller) -> bytes:
+    hello = recording.from_recorder(line)
+    assert isinstance(hello, Hello)
+    hello.made_at = caller.made_at
+    return recording.line_of(hello)
