@@ -1090,6 +1090,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A first `accept` holds up a `resume` (open)](first-accept-holds-up-a-resume.md)
 - [A full lane never held up its client](full-lane-never-holds-up-its-client.md)
 - [A hub confirmed an `accept` that it then refused](hub-confirms-an-accept-that-it-refuses.md)
+- [A hub that had been paused dropped a restarted recorder](hub-drops-a-restarted-recorder.md)
 - [A hub admitted orders for a receiver that had closed](hub-gives-orders-to-closed-receiver.md)
 - [A hub told an application about another's pair](hub-reveals-other-applications-pairs.md)
 - [A hub never mended its deleted directory](hubs-deleted-directory-is-never-mended.md)
