@@ -759,7 +759,7 @@ The case of `test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_giv
 
 ## Service levels
 
-Rule 11.8 of the independent check now expects a group once on each link, and lets a running standing order have more periods due than its row, up to those that it ordered. Rule 11.9 takes a limit's name for the cause `share`. Both follow [the fixes](bugs/levels-count-legs-and-acknowledgements.md).
+Rule 11.8 of the independent check now expects a group once on each link, and lets a running standing order have more periods due than its row, up to those that its age allows. That follows [the fixes](bugs/levels-count-legs-and-acknowledgements.md). A second reader found a first version too loose, which allowed all that were ordered.
 
 ## Drains and losses in the audit
 

@@ -3,9 +3,11 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.link.hardware.fences import Fences
 from entlink.model.orders import Terms
 from entlink.station.station import Station
 from entlink.wire import client_messages as wire
+from entlink.wire.client_messages import LostPairs
 from tests.support.disks import acknowledged
 from tests.support.virtual import key, link, run_to_end
 
@@ -49,3 +51,28 @@ def test_a_void_is_sure_if_the_only_holder_gave_up_before_it_heard_the_answer():
     cluster.run(5)
     status = cluster.operator("b").ask(wire.LookUp, order=order.name)
     assert status.void and not status.void_in_doubt
+
+
+def test_a_receiver_that_resumes_is_not_taken_for_its_own_successor(monkeypatch):
+    """A long turn can have the node's housekeeping just after an inherited grant has closed."""
+    cluster, has_just_closed, lost = Cluster([link()], seed=1), Fences.has_just_closed, []
+
+    def close_and_keep_house(fences, order, *, is_open):
+        if has_closed := has_just_closed(fences, order, is_open=is_open):
+            (core,) = cluster.nodes["b"].cores
+            core.links.get("a:b").receiving.adopt_orphans(cluster.nodes["b"].now())
+        return has_closed
+
+    def note(*fields):
+        lost.append(LostPairs(*fields))
+        return lost[-1]
+
+    monkeypatch.setattr(Fences, "has_just_closed", close_and_keep_house)
+    monkeypatch.setattr("entlink.node.service.handover.LostPairs", note)
+    cluster.run(1)
+    cluster.app("a").order("b", Terms.standing(1, 0.9, 250, 40))
+    cluster.run(1.1)
+    cluster.inject("wipe", "b", for_s=1)
+    cluster.inject("delay", "a:b", for_s=3, value=100)  # The client is back before the close.
+    cluster.run(4)
+    assert lost and not any(each.in_doubt for each in lost)

@@ -14,6 +14,7 @@ from entlink.wire.queries import GetLevels, GetRefusals, Selection
 from tests.support.alerts import assert_fired
 from tests.support.answers import TOO_GOOD, answered, ending, started
 from tests.support.groups import group_terms, run_group, star, successes
+from tests.support.open_bugs import fails_if
 from tests.support.snapshots import snapshot_of
 from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.support.windows import DAY_S, HOUR_S, Desk
@@ -125,6 +126,19 @@ def test_a_sound_standing_order_that_is_cancelled_has_missed_no_period():
     run_to_end(cluster, order)
     found = level(cluster)
     assert 95 < found.periods_due <= found.periods_served + 1  # One was under way.
+
+
+@fails_if("is_peer_away", "the periods due run until the verdict, which waits for the peer")
+def test_periods_after_a_cancel_are_not_due(is_peer_away):
+    cluster = started(stores=1)
+    order = answered(cluster, Terms.standing(2, 0.8, 100, 1000))
+    cluster.run(4)
+    if is_peer_away:
+        cluster.inject("pause", "b", for_s=16)
+    cluster.run(1)
+    cluster.app("a").cancel(order)
+    cluster.run(20)
+    assert level(cluster).periods_due <= 52
 
 
 def test_a_step_of_the_wall_clocks_costs_a_running_standing_order_no_period():

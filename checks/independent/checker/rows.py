@@ -146,9 +146,10 @@ def _levels_equal_rows(reading: dict, claims: dict[str, Claim], findings: Findin
     due, stated = defaultdict(Counter), defaultdict(Counter)
     to_come = Counter()
     for row in _one_for_each_call(row for row in reading["orders"] if row["billed"]):
-        if row["outcome"] == "running":
-            left = (row["terms"].get("periods") or 0) - row.get("periods_due", 0)
-            to_come[row["link"], row["node"], row["app"]] += left
+        if row["outcome"] == "running" and (terms := row["terms"]).get("periods"):
+            age_ms = reading["wall_ms"] + reading["t"] / 1e6 - row["admitted_ms"]
+            past = min(terms["periods"], int(age_ms // terms["period_ms"]))
+            to_come[row["link"], row["node"], row["app"]] += max(past - row["periods_due"], 0)
         figures = {key: row.get(key, 0) for key in columns}
         figures[row["outcome"].removesuffix("_or_refused")] = 1
         due[row["link"], row["node"], row["app"]].update(figures)

@@ -13,8 +13,6 @@ LOSES_DISK = ("wipe", "rollback", "corrupt")
 RAW = "raw"
 NOT_COUNTED = ("id_in_use", "no_such_link")
 
-_BY_CAUSE = dict.fromkeys(("over_share:max_share", "over_share:max_duration"), "over_share:share")
-
 
 def check(parts: list[list[dict]], history: History, findings: Findings) -> None:
     apps = {client.app for client in history.clients}
@@ -141,7 +139,7 @@ def _refusals_are_counted(
             least[*account, kind] += not _refusal_may_be_lost(order, history)
     for level in (level for level in reading["levels"] if level["app"] in apps):
         for kind, count in level["refused_by"].items():
-            stated[level["link"], level["node"], level["app"], _BY_CAUSE.get(kind, kind)] += count
+            stated[level["link"], level["node"], level["app"], kind] += count
     check, where, excess = "11.9 refusals are counted", reading["source"], defaultdict(Counter)
     for key in sorted({*most, *stated}):
         evidence = where, key, f"{stated[key]}, not {least[key]} to {most[key]}"

@@ -1,5 +1,7 @@
 """One of a node's links: its end of the protocol, joined to the clients that use it."""
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from entlink.link.end import End
@@ -58,7 +60,7 @@ class ServedLink(metaclass=Slotted):
         self.holders = Holders(end, self.readers, clients)
         self.progress = Progress(end, self.readers)
         self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
-        self.receiving = Receiving(end, self.readers, clients)
+        self.receiving = Receiving(end, self.readers, clients, partial(parking.is_resumed, end))
         self.waits = DiskWaits(end)
         self.windows = WindowService(end, self.lead.windows if self.lead else None, clients)
         self.windows_are_safe, self.recall_windows = self.windows.settled, self.windows.recall

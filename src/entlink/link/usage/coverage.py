@@ -309,7 +309,7 @@ class Coverage:
         mark.periods = tuple(
             (order.record.opened, periods_past(order.terms, age_us(order, now)))
             for order in orders
-            if order.standing and not order.record.ended
+            if order.standing and not (order.record.ended or order.cancelled)
         )
 
     def _note(self, mark: Mark, passage_ms: int, now: int) -> None:

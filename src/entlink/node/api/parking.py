@@ -285,6 +285,11 @@ class Parking:
                 return end
         return None
 
+    def is_resumed(self, end: End, name: str) -> bool:
+        """Whether a client that is still there waits to read on in this order."""
+        waiting = self.orders[end].by_order.get(name, ()) if end in self.orders else ()
+        return any(type(e.request) is client.Resume and not e.connection.closed for e in waiting)
+
     def is_unwanted(self, end: End, name: str, app: str) -> bool:
         """Whether a request that would end this order of the application is waiting."""
         waiting = self.orders[end].by_order.get(name, ()) if end in self.orders else ()

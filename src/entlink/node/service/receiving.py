@@ -1,6 +1,7 @@
 """Finding a receiving application for the orders that come over one link."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from entlink.link import knowledge
 from entlink.link.end import End
@@ -21,7 +22,11 @@ _ASKED_AT_ONCE, _BETWEEN_SEARCHES_NS = 512, 20 * MS
 
 
 class Receiving:
-    def __init__(self, end: End, readers: Readers, clients: Clients) -> None:
+    def __init__(
+        self, end: End, readers: Readers, clients: Clients, is_resumed: Callable[[str], bool]
+    ) -> None:
+        """A client that waits to resume an order comes before any that would adopt it."""
+        self._is_resumed = is_resumed
         self._end = end
         self._readers = readers
         self._clients = clients
@@ -132,7 +137,10 @@ class Receiving:
             return
         if record.is_restored:  # Its receiver has had the notice of its book.
             return
-        if order not in self._readers and not knowledge.must_wait(self._end, order.name):
+        name = order.name
+        if not (
+            order in self._readers or knowledge.must_wait(self._end, name) or self._is_resumed(name)
+        ):
             self._adopt(order, newcomer, now)
         if order.attended and record.receiver_bases is None and not record.ended:
             # The order may have been accepted on a disk that is now lost.
