@@ -49,7 +49,16 @@ In brackets are the CPU seconds that the host withheld, which favoured the draft
 | 9303 | 2,408 (1), 179/219 | 2,381 (2), 156/200 |
 
 Real runs with made-up stalls had three cores of a very busy machine, and say little. One build fulfilled from 45 to 78% of `quick`'s orders of 25 ms in two like runs.
-In `field` with 6% of stalls, 0.6.0 failed 41 orders for 9 stated, the commit before 63 for 11, and a late draft 10 for 13, while it fulfilled 0.7 to 0.8 times as many as 0.6.0.
+The final source took turns with 0.6.0 there, twice for each scenario. So the regression in `quick` is shown to be gone only in virtual time.
+
+| Run | 0.6.0 | Now |
+|---|---|---|
+| `field --scale 0.25`, 6% in 12 ms: failed and stated | 42 and 15 | 67 and 56 |
+| The share of its `prompt` fulfilled | 0.92; 0.92 | 0.72; 0.93 |
+| `quick --scale 0.3`, 2% in 5 ms: the share of its orders of 25 ms | 0.91; 0.98 | 0.97; 0.89 |
+| Of those of 17 ms | 0.88; 0.84 | 0.80; 0.74 |
+
+One run of `exchange --load 3 --scale 0.08` passed its audit, with 17 failures against 9 stated.
 
 ## What failed
 
@@ -74,6 +83,7 @@ The commit "Try a record that counts timers too, with switches for its memory an
 | A flood's first second | A first guess begins the record at its second late wait. On the full machine that second still failed up to five times what it stated, as before. |
 | A wait after long stalls | With the rule for overdue stalls, all orders are served after 0.6 s, and 77 to 100% after 0.25 s. Ending the record still sooner changed nothing, so the links' own delays hold up the rest. |
 | An idle link that has turned slow | Timing a link first, if it has been silent for 1.5 s, mends the test. It costs each order on a quiet link 5 to 7 more wake-ups, and broke eight other tests. |
+| A new link's tightest orders | A first guess at the spread of 3 in place of 2.3 lets 4 of them in where 55 were, and none failed. At 3.5 a test of lone flows fails. It would refuse other first orders too, which we had no time to measure. |
 | Pairs that last under three hand-overs | Leaving out the wait for the device's `Keep` mends the test. But that wait is real, and such pairs are already told too much on real processes. |
 | Measured orders with a tenth of their time to spare | Halving the spread of their waits did not get them in, so the means are too long too. |
 
