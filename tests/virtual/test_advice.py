@@ -106,6 +106,14 @@ def test_offers_allow_for_the_pairs_that_an_idle_link_keeps_ready():
     assert offers_get_in(cluster, Terms("keep", 20, 0.8, 200, True, 60))
 
 
+def test_the_end_of_another_applications_order_is_no_time_to_retry_for_a_limit():
+    cluster = started()
+    assert Desk(cluster).reserve(pairs_per_s=40, qubits=0).windows
+    limit(cluster, "a", max_share=0.2)
+    assert refusal(cluster, Terms.standing(2, 0.8, 600, 8), "key") is None
+    assert refusal(cluster, key(120, 30_000)).retry_after_ms > 1000 * (HOUR_S - 10)
+
+
 def test_an_order_that_only_its_window_can_take_waits_for_that_windows_orders():
     cluster, terms = started(), key(7200, 60_000)
     limit(cluster, "a", max_share=0.65)

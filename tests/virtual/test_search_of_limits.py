@@ -21,6 +21,8 @@ def known(promise, *seeds):
         ("limit_passed", (20, 35, 143, 148)),
         ("locked_out", (447, 449, 694)),
         ("false", (4, 17, 18, 138, 163, 279, 508, 665, 812, 1137)),
+        known("false", 103_475, 103_614, 403_542),
+        known("locked_out", 400_804),
     ],
 )
 def test_no_plot_breaks(promise, seeds):

@@ -283,9 +283,13 @@ class Calendar:
             if new.amount > most + _SLIGHT:
                 return over_limit("max_share")
             span, own_most = new._replace(ends=NEVER), most + _SLIGHT - new.amount
-            full = timeline.full(claims, span, own_most, math.inf, new.ends - new.starts)
-            if (first := next(full, None)) and first[0] < new.ends:
-                return over_limit("max_share", first[1] - now)
+            free_at, length_ns = new.starts, new.ends - new.starts
+            for starts, ends in timeline.full(claims, span, own_most, math.inf, length_ns):
+                if starts >= free_at + length_ns:
+                    break
+                free_at = ends
+            if free_at > new.starts:
+                return over_limit("max_share", free_at - now)
         return None
 
     # Windows
