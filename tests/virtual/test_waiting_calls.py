@@ -267,6 +267,15 @@ def test_a_refused_group_is_counted_once_under_its_own_name(wait):
     assert level(cluster).refused == 1
 
 
+@fails_if("wait", "each try of a group has a name of its own, and may have legs admitted")
+def test_a_group_is_asked_for_at_most_once_on_each_link(wait):
+    cluster, peers = star(2, seed=0, stores=1)
+    accept_after(cluster, 60, peers[1])
+    group = cluster.app("h").group(peers, group_terms(2, 4000), wait=wait)
+    cluster.run_until(lambda: group.result is not None)
+    assert level(cluster).asked <= len(peers)
+
+
 @pytest.mark.parametrize("has_waited_long", [False, True])
 def test_a_waiting_order_wakes_for_its_window(has_waited_long):
     for life in range(6):
