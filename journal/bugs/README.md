@@ -260,6 +260,7 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [A renamed folder loses later orders](renamed-folder-loses-later-orders.md)
 - [A sensor is told that an unconfirmed round did not count](unconfirmed-round-is-called-void.md)
 - [An undoing is refused behind an older drain (open)](undoing-is-refused-behind-an-older-drain.md)
+- [An adoption overtook its own client's `resume`](adoption-overtakes-a-resume.md)
 
 ## Old disks, backups and restores
 
