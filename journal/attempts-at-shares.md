@@ -44,7 +44,7 @@ On real processes we ran three seeds of 12 s, on three cores of a busy machine, 
 
 ## Rule 5.5 of the independent check
 
-We wanted to allow a loss of 5%, and to enforce that in the run with heirs too. tests/virtual/test_contested_link.py has that link's load in virtual time, where the losses are close to those of real runs.
+We wanted to allow a loss of 5%, and to enforce that in the run with heirs too. tests/virtual/test_contested_link.py has that link's load in virtual time.
 These are the modest orders fulfilled in six to nine runs of 60 s, or three where it is alone.
 
 | Rule | Alone | Beside the flood | The usual run | With heirs |
@@ -59,9 +59,24 @@ These are the modest orders fulfilled in six to nine runs of 60 s, or three wher
 So 5% is out of reach for this order. It needs about 120 of its 200 ms, and a set in front takes over 80 ms about one time in seven. Nothing is evicted, so only a link that mostly idles could spare it that.
 With heirs, the application also asks for 11% of a link on which an equal part is 10%, and a third of its refusals come while it is over its share.
 
-The rule stays at 15%. A limit of 10% would break at 63 of 330 orders, and real runs lose 33 to 43, which is too near for a check that must never fail by luck. The virtual test holds the gain instead.
+Real processes gained less. On three cores of a busy machine, one seed with heirs lost 43 of 117 orders before, and 46 of 148 after. Refusals for `queue` fell from 28% to 18%, and those for `share` rose from 3% to 7%.
+
+The rule stays at 15%, and is not enforced with heirs. A limit of 10% would break at 63 of 330 orders, and real runs lose 33 to 43, which is too near for a check that must never fail by luck. The virtual test holds the gain instead.
 
 ## A flood of short standing orders
 
 We counted a refused standing order as demand, as for a booking. The flood was then over its share, and the modest application lost no more named starts, where it had lost two fifths.
 But the flood got no order at all from then on, on a link that was nearly idle, since even one of its orders leaves too short a gap. That denies it its own share, so we took it back.
+
+## A flood of tight named starts
+
+The flood names ten starts a second, each for one pair within 50 ms. These are means of six seeds.
+
+| The limit on named starts | Modest sets fulfilled | The flood's |
+|---|---|---|
+| As it is | 0.828 | 0.400 |
+| A flow that is always at the limit gets 8 times less, and not 4 | 0.858 | 0.321 |
+| It gets 16 times less, and is taken for a flood twice as soon | 0.897 | 0.215 |
+| All may deny 25% of the time, and not 45% | 0.873 | 0.268 |
+
+Each only trades one side's orders for the other's, and the flood already has just 2% of the link's pairs. None was kept.

@@ -779,3 +779,10 @@ Rule 11.8 of the independent check now expects a group once on each link, and le
 - The audit no longer calls a link idle, for an order with a deadline of over 2 s, if a window lies before that deadline. It already counted others' bookings so. `window_denied` passes over an order that was rightly refused for `max_duration`.
 - A plot does not judge a group whose window still holds an earlier set. The small link that it compares with would let the group wait for those qubits, round after round.
 - A kept ledger's reservations are expected to have the defaults of any fields that were added since.
+
+## Shares of long orders
+
+- `test_a_key_order_keeps_pace_and_leaves_a_busy_link_to_sensing_orders` demanded that a flood gets 240 orders beside a key order of its weight, which is [more than its share](shares-of-long-orders.md). Its successor demands 210, and 35% of the link for the key order, where it demanded 2%.
+- The tests of weights lost their marks, and are now tests/virtual/test_weights.py. They have more cases, and upper bounds too.
+- The budget of a set rose by 50 bytecodes.
+- `test_the_audit_finds_a_window_that_others_orders_ignore` also switches off the key orders' share, which now holds the rivals back by itself. It demands the same finding.
