@@ -19,6 +19,8 @@ A store counted as sound unless some witness had more. If the station had restar
 A store's rows can never show that it is not behind. Take one run in which it stops, and the link admits nothing more. In another it stops, and the link fulfils an order that the twin records. After the restore, its file and both disks are the same in both.
 Its process does have evidence. If it has heard from the link every few seconds since the disks were whole, there was no time in which the twin could get more. A restart of the recorder, or a silence of 15 s, ends that evidence.
 
+A running station first bounded every loss. But it asks a store only for what is 3 s old, and a test on real processes billed an order of those seconds twice. It now bounds a loss only if it shows nothing newer than that, or a store has it.
+
 So there is one rule. Each loss is noted on both disks, and is *bounded* once the station, such a recorder, or all stores together have shown its extent. Only then does one store that reaches the bound speak for all. Look-ups follow the same rule.
 
 The milestones for restores and their dismissal are gone. `LOST_ADMISSIONS` and `LOST_RECORDED` stay, as they are the bound. `readmitted` and link/old_disks.py stay too: they decide open orders when no witness shows any loss, where this rule says nothing.

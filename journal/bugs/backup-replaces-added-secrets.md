@@ -6,7 +6,7 @@
 
 **Cause.** A copy could export wherever a host ran, and only revocations were compared there. And 0.6.0 writes no anchor.
 
-**Fix.** A copy exports only if the target has no secret and no move that it lacks. A folder without an anchor is a copy if its `credentials` folder was born after its last change.
+**Fix.** A copy exports only if the target has the same network file, and no secret that it lacks. A folder without an anchor is a copy if its `credentials` folder was born after its last change.
 
 **Cost.** A backup of 0.6.0 that has not kept its files' dates is still like the original in every way.
 

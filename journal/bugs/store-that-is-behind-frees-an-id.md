@@ -10,4 +10,4 @@
 
 **Cost.** After a loss of both disks and the station's memory, own IDs wait for an absent twin unless the other recorder has followed the link throughout.
 
-**Test.** The last five tests in tests/virtual/test_known_losses.py.
+**Test.** Most tests in tests/virtual/test_known_losses.py.

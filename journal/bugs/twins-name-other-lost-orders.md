@@ -10,4 +10,4 @@
 
 **Cost.** Up to twice the memory for those names.
 
-**Test.** The last in tests/virtual/test_known_losses.py.
+**Test.** `test_two_stores_that_each_have_other_lost_orders_free_neither_id` in tests/virtual/test_known_losses.py.

@@ -6,11 +6,12 @@ import time
 from contextlib import nullcontext, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.runtime.config import changes, rotation
 from entlink.runtime.config.export import export_all, export_host
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import create_network
 from tests.support.cluster import FAST, eventually
@@ -134,13 +135,15 @@ def test_a_backup_from_before_the_anchor_is_a_copy(layout, tmp_path, is_edited_f
     export_all(backup, tmp_path / "again")
 
 
-@pytest.mark.parametrize("later", [None, "application", "rotation", "move"])
+@pytest.mark.parametrize("later", [None, "application", "rotation", "move", "drain"])
 def test_a_backup_replaces_nothing_later_in_a_hosts_own_folder(layout, tmp_path, later):
     backup = Layout(shutil.copytree(layout.directory, tmp_path / "backup"))
     if later == "application":
         changes.add_application(layout, "key")
     elif later == "rotation":
         rotation.rotate(layout, "prepare")
+    elif later == "drain":
+        save_network(layout, replace(load_network(layout), drains={"a:b": 1}))
     elif later == "move":
         export_all(layout, tmp_path / "out")
         changes.move_parts(layout, {"a": "127.0.0.9"})

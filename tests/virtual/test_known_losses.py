@@ -194,3 +194,22 @@ def test_two_stores_that_each_have_other_lost_orders_free_neither_id():
     repeats = [cluster.app("a").order("b", key(20), id=id) for id in ("first", "second")]
     cluster.run(2)
     assert all(each.declined for each in repeats)
+
+
+def test_the_station_vouches_for_no_store_that_may_lack_the_last_seconds():
+    cluster = recorded_cluster(stores=2, seed=1)
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20))) == ["fulfilled"]
+    cluster.run(12)
+    cluster.recorders[1].kill()
+    cluster.run(20)
+    assert run_to_end(cluster, cluster.app("a").order("b", key(20), id="mine")) == ["fulfilled"]
+    assert len(bill(cluster).orders) == 2
+    restart_applications(cluster)
+    cluster.recorders[0].kill()
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.recorders[1].revive()
+    cluster.run(5)
+    assert cluster.operator("a").ask(wire.LookUp, order="a/app/mine").state == "catching_up"
+    repeat = cluster.app("a").order("b", key(20), id="mine")
+    cluster.run(1)
+    assert repeat.declined and repeat.id_may_be_in_use

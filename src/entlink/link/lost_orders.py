@@ -111,10 +111,16 @@ class LostOrders:
         return unbounded(self._recent_losses(reach, now) | of_topic(reach, Topic.BOUNDED))
 
     def _has_station_seen_all(self, now: int) -> bool:
-        """No order is served without it. But it may have heard only from disks that were old."""
+        """No order is served without it. But it may have heard only from disks that were old.
+
+        Nor does it bound orders so recent that one sound store may have them, and another not.
+        """
         milestones, shown = self._milestones, self._milestones.at_station
+        lost = self._admissions(now)
+        due = joined(milestones.recorded(lost), self._stores.reach)
         return (
             milestones.has_station_outlived_ends
+            and not beyond(lost, due, Topic.ADMISSIONS)
             and not self._unbounded(shown, now)
             and not beyond(self._stores.reach, joined(shown, self._book.reach), Topic.ADMISSIONS)
         )

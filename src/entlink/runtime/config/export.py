@@ -141,13 +141,13 @@ def _check_replaces_nothing(
     """Only the folder from which a host runs shows what an export would replace."""
     theirs = readable_keyrings(target, parts)
     is_lacking = any(_lacks(load_keyring(layout, part), held) for part, held in theirs.items())
-    if is_lacking or not exists(target.run) or _has_later_moves(target, network):
+    if is_lacking or not exists(target.run) or _has_other_settings(target, network):
         raise NetworkError(
             f"nothing was exported, as {layout.directory} is a copy. If it is from a backup, the "
-            "hosts may have later secrets, which this export would replace. "
+            "hosts may have later secrets or settings, which this export would replace. "
             + ("Start etcd, which knows that. Or copy" if network.takeover else "Copy")
-            + " secrets/PART.json and credentials/PART/ here from each host if any have changed "
-            f"since the backup, and then delete {layout.anchor}"
+            + " network.json, secrets/PART.json and credentials/PART/ here from each host if any "
+            f"have changed since the backup, and then delete {layout.anchor}"
         )
 
 
@@ -160,10 +160,10 @@ def _lacks(own: Keyring, theirs: Keyring) -> bool:
     )
 
 
-def _has_later_moves(target: Layout, network: Network) -> bool:
+def _has_other_settings(target: Layout, network: Network) -> bool:
+    """Without etcd, nothing shows which of two network files is the later."""
     with suppress(NetworkError):
-        numbers = peek_network(target).incarnations.items()
-        return any(number > network.incarnations.get(part, 0) for part, number in numbers)
+        return peek_network(target) != network
     return False
 
 
