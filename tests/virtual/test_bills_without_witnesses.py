@@ -8,6 +8,7 @@ from tests.support.answers import TOO_GOOD
 from tests.support.bills import DAY_NS, agreed, fulfil, recorded_cluster, step_clocks
 from tests.support.disks import ENDS
 from tests.support.open_bugs import fails_if
+from tests.virtual.test_archive_copy import end_of
 from tests.virtual.test_usage_proofs import restart_both, unsupervised
 
 
@@ -88,3 +89,13 @@ def test_levels_show_that_a_disk_was_lost_with_a_refusal(is_unheard, requester, 
     cluster.run(1)
     levels = recorder.ask(GetLevels(), proof_of(cluster)).levels
     assert any(level.refused == 1 or level.state != "complete" for level in levels)
+
+
+@ENDS
+def test_an_idle_link_s_peer_hears_of_a_refusal_within_seconds(requester, receiver):
+    cluster = recorded_cluster()
+    cluster.run(20)
+    cluster.app(requester).order(receiver, TOO_GOOD)
+    cluster.run(7)
+    counts = end_of(cluster, receiver).book.counting.counts
+    assert sum(counts.refused.values()) == 1
