@@ -10,8 +10,11 @@ from entlink.lab.scenario.builtin import build
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import US
+from tests.support.answers import answered, started
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import SENSING, link
+from tests.support.windows import poisson
+from tests.virtual import test_weights as weights
 from tests.virtual.test_full_machine import share_fulfilled
 from tests.virtual.test_goodput import HAND_OVER_MS
 from tests.virtual.test_modest_named_starts import named, paced
@@ -67,3 +70,13 @@ def test_six_uneven_links_fail_under_one_in_a_hundred_admitted_orders(are_overlo
         scenario = build("uneven", seed, 4, 1 if are_overloaded else 0.2)
         tallies = [tally(scenario, HAND_OVER_MS, each) for each in scenario.links[:6]]
         assert figures(tallies)["kept"] > 0.99
+
+
+@fails_if("has_a_key_too", "bookings divide the gaps, whatever else their flows have had")
+def test_a_key_order_gets_its_share_beside_a_flood_of_any_mix(has_a_key_too):
+    cluster = started()
+    for app in ("app", "flood") if has_a_key_too else ("app",):
+        answered(cluster, weights.LONG_KEY, app)
+    poisson(cluster, "a", "flood", weights.sets(900, 20), 20, 25)
+    cluster.run(5)
+    assert weights.share_of_app(cluster, 20) > 0.4
