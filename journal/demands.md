@@ -46,7 +46,7 @@ So the only choice is how to divide those 75%, and what one flow gains the next 
 | 56% (chosen) | 16% | 2% | 1% |
 | 56% | 9.5% | 4.7% | 4.7% |
 
-The same holds beside a standing order of 66%, and for qubits. These cases are now [limits](../docs/limits.md#chances-and-shares), with their tests.
+The same holds beside a standing order of 66%, and for qubits. The bound of 75% is a [limit](../docs/limits.md#chances-and-shares). Its division is a choice, and so stays a known issue.
 A newcomer whose deadline is far nearer than the others' could get more, if those fell behind and caught up later. That needs a second pace in each reservation, and was not built.
 
 **A group's chance** counts a quarter of its unbooked rounds for the same reason. Nothing is promised to those but the reserve, and [a flood leaves them 30%](waiting.md), so a higher chance would be false as soon as one came.

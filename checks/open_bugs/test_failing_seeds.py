@@ -15,6 +15,10 @@ def assert_never(kind, draw, seed, split=False):
         assert kind not in {each.kind for each in run_case(replace(case, seed=life)).failures}, life
 
 
+def test_a_restored_store_counts_each_order_once_after_moves_back_and_forth():
+    assert_never("wrong_usage", "moves", 6000474)
+
+
 def test_a_late_reader_on_the_only_qubit_fails_no_orders_of_others():
     assert_never("chances_overstated", "lanes", 910015746, split=True)
 
