@@ -9,6 +9,7 @@ from entlink.cli.orders import _pruning
 from entlink.cli.selecting import doubts_about
 from entlink.monitor.records import lacking_links, pages
 from entlink.runtime.recorder.asking import NoStore
+from entlink.runtime.recorder.lines import Health
 from entlink.runtime.setup import create_network
 from entlink.wire.queries import GetState, ListOrders, OrdersAnswer, Selection
 from tests.support.cluster import FAST
@@ -20,8 +21,11 @@ class FailingOver:
 
     def __init__(self, first, twin):
         self.client, self.network = self, SimpleNamespace(links=["a:b"])
-        self.recorder, self._next = None, SimpleNamespace(name="recorder.0", host=first)
-        self._twin = SimpleNamespace(name="recorder.1", host=twin)
+        self.recorder = None
+        self._next, self._twin = (
+            SimpleNamespace(name=f"recorder.{number}", host=host, health=Health())
+            for number, host in enumerate((first, twin))
+        )
 
     def ask(self, question, _):
         self.recorder, self._next = self._next, self._twin

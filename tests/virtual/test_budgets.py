@@ -15,7 +15,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
     "single": (29_540, 2_300, 20.5, 26, 2.1),
     "own ID": (33_090, 3_750, 24.5, 28, 4.1),
     "measured": (62_890, 8_750, 40.5, 36.5, 8.5),
-    "refused": (5_120, 100, 2, 2, 0),
+    "refused": (5_130, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
 

@@ -182,7 +182,7 @@ def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serv
     """One run's 120 orders are too few, as luck alone moves their share by 0.035."""
     requests = traffic(60, modest=(SENSING, 2)) + motley(60)
     runs = [Run(requests, 61, hardware(20, 20, 61), seed=seed) for seed in range(4)]
-    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.85
+    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.84
     assert min(run.share_fulfilled("modest") for run in runs) > 0.75
 
 

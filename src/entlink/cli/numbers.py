@@ -29,7 +29,7 @@ count = _checked(int, lambda n: n >= 1, "a whole number, 1 or more")
 port = _checked(int, lambda n: 0 <= n <= 65535, "between 0 and 65535")
 positive = _checked(float, lambda x: 0 < x < math.inf, "a positive number")
 not_negative = _checked(float, lambda x: 0 <= x < math.inf, "a number, 0 or more")
-share = _checked(float, lambda x: 0 < x <= 1, "a part such as 0.3, above 0 and at most 1")
+share = _checked(float, lambda x: 0 < x <= 1, "above 0 and at most 1, as 0.3 is")
 seconds = _checked(
     float, lambda x: SHORTEST_S <= x < math.inf, f"a number of seconds, {SHORTEST_S} or more"
 )

@@ -10,6 +10,8 @@ _MOST_TRIES = 6
 _TICKS = 8
 """So often in each time-out, the asker notes how late it is."""
 _ATTENTIVE_PART = 0.75
+_AMPLE_TIME_OUTS = 8
+"""An asker that is held up all the time gives up once it has been awake for so many."""
 
 T = TypeVar("T")
 
@@ -24,7 +26,8 @@ async def attentively(attempt: Callable[[float], Awaitable[T]], timeout_s: float
         try:
             return await attempt(given_s)
         except EntlinkError:
-            if attention.passed_s < given_s or attention.awake_s >= _ATTENTIVE_PART * timeout_s:
+            enough_s = min(_ATTENTIVE_PART * given_s, _AMPLE_TIME_OUTS * timeout_s)
+            if attention.passed_s < given_s or attention.awake_s >= enough_s:
                 raise
         finally:
             attention.end()

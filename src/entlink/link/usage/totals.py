@@ -6,8 +6,7 @@ is never guessed, so its qubits stay counted as untimed.
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from functools import partial
+from dataclasses import dataclass
 
 from entlink.link.hardware.qubits import Hold
 from entlink.model.orders import Cause, LimitName, Quote, Reason
@@ -18,6 +17,8 @@ from entlink.wire.usage import HOUR_MS
 
 MAX_TOTALS = 4096
 """Past this, the totals start again under a new number, as after a restart."""
+_FULLY_NAMED_KINDS = 256
+"""A report names only the last refusal of each further kind."""
 _MAX_RECEIVERS = 16
 """An application's refusals on a link are counted apart for so many, as it may name any."""
 
@@ -31,9 +32,7 @@ class Refusals:
     """Those of one kind in the last few seconds."""
 
     first_at: int
-    latest: deque[tuple[Ticket, Quote, int]] = field(
-        default_factory=partial(deque, (), RECENT_REFUSALS)
-    )
+    latest: deque[tuple[Ticket, Quote, int]]
     count: int = 0
 
 
@@ -79,7 +78,8 @@ class RunningTotals:
 
     def count_refusals(self, kind: _Kind, count: int, now: int) -> Refusals:
         if not (refusals := self._new_refusals.get(kind)):
-            refusals = self._new_refusals[kind] = Refusals(now)
+            named = RECENT_REFUSALS if len(self._new_refusals) < _FULLY_NAMED_KINDS else 1
+            refusals = self._new_refusals[kind] = Refusals(now, deque(maxlen=named))
         refusals.count += count
         return refusals
 
