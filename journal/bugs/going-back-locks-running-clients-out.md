@@ -6,8 +6,8 @@
 
 **Cause.** A client never forgot the highest incarnation that it had seen, and took the restored node for a replaced one.
 
-**Fix.** After 10 s without a node it forgets that, and looks for its node as a new client does. It still moves on to any higher incarnation.
+**Still open.** We let a client forget that after 10 s without a node. A tester then cut a replaced node off, and kept its successor down for 13 s. The client went back to the old process, which called its fulfilled orders `failed` or `unknown`. A wrong answer is worse than a lock-out after a planned step, so we undid it, and the manual says to restart the applications.
 
-**Cost.** A client that can reach only a replaced process is refused by that, as a new one is.
+A fix needs a sign that the lower incarnation is the living one, such as a session with a neighbour.
 
-**Test.** `test_a_client_that_stays_away_joins_a_network_that_has_gone_back` in tests/client/test_following.py.
+**Test.** `test_a_running_client_joins_a_network_that_has_gone_back` in tests/client/test_following.py is an expected failure.

@@ -8,12 +8,13 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 import pytest
 from msgspec.structs import replace
 
-from entlink.client import conversation, following
+from entlink.client import following
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.runtime.config.addresses import free_ports
 from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S
+from tests.support.open_bugs import fails_if
 
 HOST, STANDBY, FURTHER = "127.0.0.1", "127.0.9.2", "127.0.9.4"
 
@@ -185,19 +186,18 @@ def test_a_client_hangs_up_on_an_earlier_incarnation_at_the_same_address():
     asyncio.run(play())
 
 
-@pytest.mark.parametrize("host", [HOST, STANDBY])
-def test_a_client_that_stays_away_joins_a_network_that_has_gone_back(monkeypatch, host):
-    monkeypatch.setattr(conversation, "INCARNATION_KEPT_NS", 200_000_000)
-
+@fails_if("has_gone_back", "a client cannot tell a restored node from a replaced one")
+def test_a_running_client_joins_a_network_that_has_gone_back(has_gone_back):
     async def play():
         async with staged() as stage:
             moved, session = await stage.node(STANDBY, 1), stage.session()
             await until(lambda: session.connected)
             moved.die()
-            restored = await stage.node(host, 0)
-            await until(lambda: session.client_id in restored.clients and session.connected)
-            later = await stage.node(STANDBY if host == HOST else HOST, 1)
-            await until(lambda: session.client_id in later.clients and session.connected)
+            later = await stage.node(HOST, 0 if has_gone_back else 2)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(2 if has_gone_back else None):
+                    await until(lambda: session.client_id in later.clients and session.connected)
+            assert session.client_id in later.clients and session.connected
 
     asyncio.run(play())
 

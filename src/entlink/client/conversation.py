@@ -30,7 +30,7 @@ from entlink.client.unrecorded import Reports
 from entlink.model.names import order_name, origin_of, pair_id
 from entlink.model.orders import Reason
 from entlink.model.recent import Recent
-from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND
+from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER
 from entlink.system.lifeline import Lifeline
 from entlink.wire import client_messages as wire
 
@@ -41,7 +41,6 @@ SLICE_BYTES = 4 * 1024
 CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its orders, and save its last words."""
 NO_INCARNATION = -1
-INCARNATION_KEPT_NS = 10 * SECOND
 MAX_DOUBTS = 4_096
 """So many notices of tickets in doubt are remembered, as a node may repeat them."""
 
@@ -203,11 +202,6 @@ class Conversation:
     def away_ns(self, now: int) -> int:
         """A clock that runs only while this client is not `connected`."""
         return self._away_ns + (0 if self._out.welcomed else now - self._away_since)
-
-    def forget_lost_incarnation(self, now: int) -> None:
-        """The network may have gone back to a copy, so in the end it looks as a new client does."""
-        if not self._out.welcomed and now - self._away_since > INCARNATION_KEPT_NS:
-            self.incarnation = NO_INCARNATION
 
     @property
     def accepting(self) -> wire.Accept | None:

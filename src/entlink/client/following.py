@@ -97,7 +97,6 @@ class _Door:
                     haste = 1 if session.connected else _KNOCKS_WHILE_AWAY
                     self._due_s = loop.time() + KNOCK_EVERY_S / haste
                     self.was_tried.set()
-                session.forget_lost_incarnation(now_ns())
                 if self.found > session.incarnation:
                     return
                 await asyncio.sleep(self._due_s - loop.time())
