@@ -52,12 +52,12 @@ def test_a_node_that_listens_is_found_however_long_the_asker_waits_for_a_cpu(
         assert asyncio.run(probe.NodeProbe(layout, "a", timeout_s).locate()) is None
 
 
-@pytest.mark.parametrize(("is_starved", "tries"), [(False, [8]), (True, [8, 16])])
-def test_a_silent_node_is_asked_again_only_after_the_asker_was_held_up(is_starved, tries):
+@pytest.mark.parametrize(("turns", "tries"), [(2000, [8]), (1, [8, 16]), (33, [8, 16])])
+def test_a_silent_node_is_asked_again_only_after_the_asker_was_held_up(turns, tries):
     given, clock = [], [0.0]
 
     async def silent(timeout_s):
-        steps = 1 if is_starved and not given else 100
+        steps = 2000 if given else turns
         given.append(timeout_s)
         for _ in range(steps):
             clock[0] += 1.01 * timeout_s / steps

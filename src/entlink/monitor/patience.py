@@ -9,6 +9,7 @@ from entlink.client.errors import EntlinkError
 _MOST_TRIES = 6
 _TICKS = 8
 """So often in each time-out, the asker notes how late it is."""
+_PUNCTUAL_S = 0.025
 _ATTENTIVE_PART = 0.75
 _AMPLE_TIME_OUTS = 8
 """An asker that is held up all the time gives up once it has been awake for so many."""
@@ -35,7 +36,7 @@ async def attentively(attempt: Callable[[float], Awaitable[T]], timeout_s: float
 
 
 class _Attention:
-    """Counts the ticks for which the event loop has had time."""
+    """Counts the ticks for which the event loop was on time."""
 
     def __init__(self, tick_s: float) -> None:
         self._loop, self._tick_s = asyncio.get_running_loop(), tick_s
@@ -51,5 +52,6 @@ class _Attention:
         self._timer.cancel()
 
     def _tick(self) -> None:
-        self.awake_s += self._tick_s
+        if self._loop.time() <= self._timer.when() + _PUNCTUAL_S:
+            self.awake_s += self._tick_s
         self._timer = self._loop.call_later(self._tick_s, self._tick)
