@@ -36,6 +36,7 @@ def test_another_thread_may_import_while_the_caches_are_found(monkeypatch):
 
     monkeypatch.setitem(sys.modules, Importing("a module"), os)
     monkeypatch.setitem(sys.modules, "a later module", os)
+    heap._policy_caches.cache_clear()  # An earlier test of this process may have found them.
     heap.forget_plans()
     assert "imported meanwhile" in sys.modules
 

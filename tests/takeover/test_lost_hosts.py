@@ -376,7 +376,7 @@ def test_neighbours_return_to_their_disks_after_a_restart(make_site, restarted, 
     await_link(site.first, "a", "c")
     eventually(lambda: waits(site, "a"))
     if is_in_turn:  # Only the standby's reports then show that the link has not served.
-        site.await_reports(lambda at: at.unserved.keys() >= at.incarnations.keys() & {*"ab"})
+        eventually(lambda: site.board.notices().reports[SPARE].unserved.keys() >= {*"ab"})
         network = site.latest
         after = rules._with_hosts_swapped(network, [])
         after.arrivals = {node: replace(at, unserved={}) for node, at in after.arrivals.items()}
