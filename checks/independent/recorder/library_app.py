@@ -177,6 +177,8 @@ class LibraryApplication(Application):
             self.record.write("awaited", order=order.name, state=outcome.state)
             if order.terms.mode == "measure":
                 self._save_voids(order, order.void)
+                if self.layout.nodes[self.node].get("standby"):
+                    self.spawn(self._acknowledge_late(order))
         finally:
             self._open.discard(order.name)
             self._streams.pop(order.name, None)
@@ -211,6 +213,13 @@ class LibraryApplication(Application):
     async def _acknowledge(self, order, through: int) -> None:
         await asyncio.sleep(self.rng.random() * 0.2)
         order.acknowledge(through)
+
+    async def _acknowledge_late(self, order) -> None:
+        """No node moves while it has pairs that came after the outcome, and are not saved."""
+        await asyncio.sleep(0.5)
+        if (end := self._written.get(order.name, 0)) > order.cursor.through:
+            await self.record.sync()
+            order.acknowledge(end)
 
     async def _save_cursor(self, order) -> None:
         if self._takes_voids:
