@@ -59,6 +59,7 @@ Read these first, in this order. [Where the time goes](where-the-time-goes.md) t
 - [The figures after windows and the work on CPU time](figures-with-windows.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The figures after the speed work](figures-after-the-speed-work.md)
+- [The figures after the last fixes](figures-after-the-last-fixes.md)
 - [The country on separate machines](country.md)
 - [Version 0.7.0 on hosts that are short of CPU](busy-hosts.md)
 - [What tickets, the flat path and one pace gained together](figures-with-tickets.md)
